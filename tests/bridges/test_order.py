@@ -172,3 +172,11 @@ def test_a_run_while_the_camera_has_never_been_heard_is_a_loss(comes_back):
 def test_a_lag_that_is_no_whole_number_of_periods_is_no_ignored_trigger(at, delay):
     draw = random.Random(0)
     assert fly([draw.uniform(0, 0.02) + delay * (index >= at) for index in range(100)]).stop() == {0: []}
+
+
+def test_rounded_stamps_excuse_no_ignored_trigger():
+    for ignored in range(85, 105):
+        beamline = Beamline("None", "None", variables=FLY | {"NumAngles": 240})
+        stamps_s = [round((index + (index >= ignored)) * 0.011057, 3) for index in range(-1, 240)]
+        beamline.scan(steps_s=[after - before for before, after in itertools.pairwise(stamps_s)])
+        assert beamline.stop() == {0: projections(*range(ignored, 240))}

@@ -111,10 +111,13 @@ class Pace:
         """Whether they all lag alike, and clearly by no whole number of periods, as after a step of the clock."""
         usual_s = sorted(self._intervals_s)[(tenth := len(self._intervals_s) // 10) : len(self._intervals_s) - tenth]
         period_s = statistics.fmean(usual_s)
-        slack = 3 * _GAIN + (usual_s[-1] - usual_s[0]) / period_s
+        slack = 3 * _GAIN + max(usual_s[-1] - usual_s[0], self._rounding_s()) / period_s
         lags = [[_lag(before, tick, period_s) for tick in self.unproved[:_INTERVALS]] for before in self._proved]
         is_steady = max(lags[0]) - min(lags[0]) < 2 * slack
         return is_steady and all(abs(lag - round(lag)) > slack for some in lags for lag in some)
+
+    def _rounding_s(self) -> float:
+        return _ROUNDED_S * (statistics.median(abs(math.remainder(it, _ROUNDED_S)) for it in self._intervals_s) < 1e-6)
 
     def _is_braking(self) -> bool:
         """Whether they have slowed down with no jump, and stay slow."""
@@ -131,8 +134,7 @@ class Pace:
         jitter = sorted(abs(each - max(round(each), 1)) for each in beats)[len(beats) * 2 // 3]
         # Over many frames, a small error in the period would hide the lag. So those that wait refine it.
         every = [*beats, *(each / period_s for each in _intervals_s(self.unproved[-_MOST_INTERVALS:]))]
-        are_rounded = statistics.median(abs(math.remainder(each, _ROUNDED_S)) for each in self._intervals_s) < 1e-6
-        rounding = min(_ROUNDED_S / period_s, _JITTER) * are_rounded
+        rounding = min(self._rounding_s() / period_s, _JITTER)
         width = min(max(4 * jitter, rounding) + 3 * _GAIN, 0.5)
         period_s *= statistics.fmean(each for each in every if abs(each - 1) <= width)
         lost = self.unproved[-1].position - self._proved[0].position + 1 - len(self.unproved) - len(self._proved)

@@ -11,3 +11,7 @@ the test caught as a wrong volume.
 **Cost.** If a status cannot list all that is missing, each later projection is asked for once more.
 
 **Test.** `test_a_cancelled_series_gives_the_volumes_and_frames_that_it_has`.
+
+**A second fault.** A model that tested this fix found that zeros are not always skipped: never a lone one, and none in a file of some rows. So the
+file of an incomplete re-run gave other volumes. It now names them in `absent_projections`, which needs cluster version 7 to be submitted.
+`test_the_frames_of_an_incomplete_rerun_give_its_bytes` shows it.

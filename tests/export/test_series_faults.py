@@ -7,6 +7,7 @@ import pytest
 
 from slicefarm import Problem
 from slicefarm.export import export_frames, export_slices
+from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import volume_name
 from slicefarm.sources.companions import recipe_path
 from tests.system.commands import succeeds
@@ -68,3 +69,18 @@ def test_a_cancelled_series_gives_the_volumes_and_frames_that_it_has(farm, clien
     assert np.array_equal(volumes[:2], final) and warnings[0].startswith("INCOMPLETE: 1 of")
     assert export_frames(client, volume_name(series.name, 2), third).incomplete
     assert np.array_equal(reconstructed(third)[0], volumes[2])
+
+
+@pytest.mark.parametrize(
+    ("columns", "asked"), [(32, {}), (32, {"row_range": (1, 3), "keep_bad_frames": True}), (512, {})]
+)
+def test_the_frames_of_an_incomplete_rerun_give_its_bytes(farm, client, tmp_path, columns, asked):
+    begin(farm, series := random_series(450, columns=columns, window=150))
+    send(farm, series, sorted(set(range(450)) - {20, *range(160, 170), 333}))
+    client.cancel(series.name)
+    volumes = client.volumes(
+        name := client.rerun(series.name, f"{series.name}-1", Rerun(incomplete=True, **asked)).name
+    )
+    for first in (0, 1):
+        export_frames(client, name, raw := tmp_path / f"raw-{first}.h5", volumes=np.s_[first:3])
+        assert np.array_equal(reconstructed(raw)[0], volumes[first:])

@@ -78,7 +78,9 @@ class Reconstruction:
         scan, flaws = self.scan.volume(number), list[Flaws]()
         with self._by_bands(scan, band) as source:
             yield from engine.reconstruct(scan.settings, source.read_band, self.threads, rows, flaws.append)
-        shared = warnings_about(self.scan.settings.volume(number), None, total_flaws([]), len(rows))
+        whole = scan.settings.changed({"skip_projections": ()})
+        whole = msgspec.structs.replace(whole, notes=self.scan.settings.notes)
+        shared = warnings_about(whole, None, total_flaws([]), len(rows))
         own = warnings_about(scan.settings, None, total_flaws(flaws), len(rows))
         warnings[number] = [warning for warning in own if warning not in shared]
 
@@ -165,7 +167,7 @@ class Reconstruction:
         """Beside the slices, and in the form that a cluster gives for a re-run of that part."""
         size, count = settings.bin, len(part.numbers if isinstance(part, Sweep) else part)
         asked = Rerun(sweep=part) if isinstance(part, Sweep) else Rerun(row_range=(part.start * size, part.stop * size))
-        found = warnings_about(settings.first_volume, search, flaws, 1 if asked.sweep else count)
+        found = warnings_about(settings.volume(0), search, flaws, 1 if asked.sweep else count)
         recipe = Recipe(
             id=uuid.uuid4().hex,
             settings=msgspec.structs.replace(settings, rows=count * size),

@@ -25,6 +25,7 @@ from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.incomplete import with_references_as
 from slicefarm.model.scan import FRAME_KINDS, MAX_NOTES, FrameKind, ScanSettings, series_name, volume_name
+from slicefarm.model.series import counted_within
 from slicefarm.net.tasks import all_of
 from slicefarm.sources.dxchange import FLAT_VALUE, MAX_STORED_FRAMES, lay_out_dxchange
 from slicefarm.sources.hdf5_output import hdf5_in
@@ -164,11 +165,12 @@ async def _never_came(client: AsyncClient, series: str, span: range) -> dict[Fra
 
 
 def _part_of(series: ScanSettings, span: range, missing: dict[FrameKind, list[int]]) -> ScanSettings:
-    """The series of just these projections. A missing one keeps its place, as zeros, which are skipped."""
+    """The series of just these projections. A missing one keeps its place, as zeros."""
     saved = _as_saved(series.first_volume, missing | {"projections": []})
     return replace(
         with_references_as(series, saved),
         max_projections=len(span),
+        absent_projections=counted_within(sorted([*(series.absent_projections or ()), *missing["projections"]]), span),
         earlier_projections=(series.earlier_projections or 0) + span.start,
         first_projection=series.first_projection if not span.start and series.windowing.within(span.stop).count else 0,
         volumes=UNSET if span.start else series.volumes,

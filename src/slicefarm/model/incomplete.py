@@ -1,12 +1,11 @@
 """The settings of a scan, a series or a volume that does without some of its frames."""
 
-from bisect import bisect_left
-
 from msgspec.structs import replace
 
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import INCOMPLETE, Origin
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
+from slicefarm.model.series import counted_within
 
 _OF_REFERENCES = ("flats", "darks", "skip_flats", "skip_darks", "flat_value", "notes")
 
@@ -39,9 +38,8 @@ def origin_of_volume(origin: Origin, window: range) -> Origin:
     """That of its series, but with only its own missing projections, counted from its first."""
     if not (every := origin.missing_frames.get("projections")):
         return origin
-    own = every[bisect_left(every, window.start) : bisect_left(every, window.stop)]
     missing = origin.missing_frames.copy()
-    missing["projections"] = [index - window.start for index in own]
+    missing["projections"] = list(counted_within(every, window))
     return replace(origin, missing_frames={kind: some for kind, some in missing.items() if some})
 
 

@@ -21,7 +21,7 @@ from slicefarm.model.phase import decay_pixels, phase_margin
 from slicefarm.model.processing import Numbers, Processing, drop_repeats, merged, require_within
 from slicefarm.model.selection import runs, turns, turns_across_pauses
 from slicefarm.model.series import MAX_PROJECTIONS as MAX_PROJECTIONS
-from slicefarm.model.series import SERIES_FIELDS, check_series, first_volume_of, later_volume_of
+from slicefarm.model.series import SERIES_FIELDS, check_series, first_volume_of, volume_of
 from slicefarm.model.wedges import arc_deg, missing_wedges
 from slicefarm.model.windowing import Windowing
 
@@ -96,6 +96,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     """Make no more than so many."""
     earlier_projections: int | UnsetType = UNSET
     """It is cut from a longer series, and `angle_start_deg` is the angle so many steps before its projection 0."""
+    absent_projections: Numbers | UnsetType = UNSET
+    """Of a series: those that never came. Their frames only keep the places, and every volume skips them."""
 
     def __post_init__(self) -> None:
         self._take_python_values()
@@ -175,7 +177,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     def volume(self, number: int) -> "ScanSettings":
         """The ordinary scan of that volume's projections, which has the same slices. It is its own volume 0."""
-        return later_volume_of(self, number) if number and self.is_series else self.first_volume
+        return volume_of(self, number) if self.is_series else self
 
     @property
     def first_volume(self) -> "ScanSettings":

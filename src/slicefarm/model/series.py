@@ -1,20 +1,24 @@
 """The settings that make a scan a series, and the ordinary scan that each of its volumes is."""
 
+import contextlib
 import math
+from bisect import bisect_left
+from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 from msgspec import UNSET
 from msgspec.structs import force_setattr, replace
 
-from slicefarm.model.errors import invalid
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.processing import require_within
+from slicefarm.model.selection import runs
 
 if TYPE_CHECKING:
     from slicefarm.model.scan import ScanSettings
 
 MAX_PROJECTIONS = 100_000_000
 _NEEDED = ("angle_start_deg", "angle_step_deg", "max_projections", "window")
-SERIES_FIELDS = (*_NEEDED, "stride", "first_projection", "volumes", "earlier_projections")
+SERIES_FIELDS = (*_NEEDED, "stride", "first_projection", "volumes", "earlier_projections", "absent_projections")
 _REFUSED = ("skip_projections", "pick_projections", "closing_flats")
 
 
@@ -36,7 +40,10 @@ def check_series(series: "ScanSettings", most_window: int) -> None:
     require_within("first_projection", series.first_projection or 0, 0, series.angles - (series.window or 0))
     require_within("volumes", 1 if series.volumes is UNSET else series.volumes, 1, MAX_PROJECTIONS)
     require_within("earlier_projections", series.earlier_projections or 0, 0, MAX_PROJECTIONS)
-    for name in ("first_projection", "earlier_projections"):
+    force_setattr(series, "absent_projections", absent := tuple(sorted({*(series.absent_projections or ())})))
+    for index in (*absent[:1], *absent[-1:]):
+        require_within("Each of absent_projections", index, 0, series.angles - 1)
+    for name in ("first_projection", "earlier_projections", "absent_projections"):
         force_setattr(series, name, getattr(series, name) or UNSET)
     for name in ("center_guess", "remove_rings", "skip_darks", "skip_flats"):  # That checks and tidies the rest.
         force_setattr(series, name, getattr(series.first_volume, name))
@@ -49,7 +56,23 @@ def first_volume_of(series: "ScanSettings") -> "ScanSettings":
     return replace(series, angles_deg=angles, center_guess=guess, **dict.fromkeys(SERIES_FIELDS, UNSET))
 
 
-def later_volume_of(series: "ScanSettings", number: int) -> "ScanSettings":
+def volume_of(series: "ScanSettings", number: int) -> "ScanSettings":
+    whole = _later_volume_of(series, number) if number else series.first_volume
+    if absent := counted_within(series.absent_projections or (), series.windowing.projections_of(number)):
+        notes = (*whole.notes, f"Counting from 0, these projections never came: {runs(absent)}.")
+        for changes in ({"notes": notes}, {}):  # There may be no room for a note.
+            with contextlib.suppress(Problem):  # With too few left, the engine warns of no beam.
+                return replace(whole, skip_projections=absent, blank_projections=absent, **changes)
+    return whole
+
+
+def counted_within(ascending: Sequence[int], span: range) -> tuple[int, ...]:
+    """Those in the span, counted from its start."""
+    within = ascending[bisect_left(ascending, span.start) : bisect_left(ascending, span.stop)]
+    return tuple(number - span.start for number in within)
+
+
+def _later_volume_of(series: "ScanSettings", number: int) -> "ScanSettings":
     first, start_deg = series.first_volume, _start_deg(series, number)
     if start_deg == first.angles_deg[0]:
         return first

@@ -38,7 +38,7 @@ class Recorded(Processing, frozen=True, kw_only=True):
     blank_projections: Numbers | UnsetType = UNSET
     """Only the files of 0.7.0 and earlier lack it."""
     keep_blanks: bool | UnsetType = UNSET
-    series: dict[str, int | float] | UnsetType = UNSET
+    series: dict[str, int | float | Numbers] | UnsetType = UNSET
     """The settings that make it one."""
 
 

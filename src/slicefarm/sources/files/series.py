@@ -46,9 +46,10 @@ def with_recorded_windows(choices: Choices, recorded: Mapping[str, Any]) -> Choi
 def recorded_steps(recorded: Mapping[str, Any], choices: Choices, places: Indexes) -> dict[str, Any]:
     """Steps that are fitted to a file's angles differ in their last digits, and so would the volumes."""
     is_whole = np.array_equal(places, np.arange(recorded.get("max_projections", 0)))
-    if not is_whole or choices.angles or choices.angle_range or choices.angle_units == "radians":
-        return {}
-    return {name: recorded.get(name, UNSET) for name in ("angle_start_deg", "angle_step_deg", "earlier_projections")}
+    names = ["absent_projections"]
+    if not (choices.angles or choices.angle_range or choices.angle_units == "radians"):
+        names += ["angle_start_deg", "angle_step_deg", "earlier_projections"]
+    return {name: recorded.get(name, UNSET) for name in names if is_whole}
 
 
 def as_series(

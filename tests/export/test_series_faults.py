@@ -84,3 +84,5 @@ def test_the_frames_of_an_incomplete_rerun_give_its_bytes(farm, client, tmp_path
     for first in (0, 1):
         export_frames(client, name, raw := tmp_path / f"raw-{first}.h5", volumes=np.s_[first:3])
         assert np.array_equal(reconstructed(raw)[0], volumes[first:])
+    succeeds("submit", raw, "--scan", again := f"{series.name}-2", "--trust-angles", "--cluster", farm.file)
+    assert np.array_equal(client.volumes(again), volumes[1:])

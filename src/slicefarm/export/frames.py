@@ -89,7 +89,7 @@ async def export_frames_async(
     request = Request(scan=scan, scan_id=recipe.id, content="frames", missing_frames=lost, projections=ends)
     marks = [f"{INCOMPLETE}: {never_came:,} of the scan's frames never came."] if never_came else []
     if span and recipe.settings.is_series:
-        settings = _part_of(recipe.settings, span, lacking)
+        settings = _part_of(recipe.settings, span, lacking | {"projections": missing["projections"]})
     else:
         places = [index - (span.start if span else 0) for index in lacking.get("projections", ())]
         settings = _as_saved(recipe.settings, lacking | {"projections": places})

@@ -70,8 +70,8 @@ def _listing_refusals(handler: TermHandler) -> TermHandler:
 @_listing_refusals
 async def put_scan(term: Term, request: web.Request) -> web.Response:
     farm, name, settings = term.farm, requested_scan(request), await read_json(request, ScanSettings)
-    if settings.earlier_projections:
-        require_version(term, PARTS_OF_SERIES, "A series with earlier_projections")
+    if settings.earlier_projections or settings.absent_projections:
+        require_version(term, PARTS_OF_SERIES, "A series with earlier_projections or absent_projections")
     dry_run, tail_s, new = _is_dry_run(request), None, not await term.entry(name)
     if new and dry_run:
         tail_s = farm.accepting.dry_run_requested(name, settings)

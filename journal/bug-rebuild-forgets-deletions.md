@@ -13,6 +13,7 @@ Letting every disk inherit would have let a trial's ledger erase both real copie
 
 **The first form of this fix could lose data**, as a model that tested it from outside showed. An inherited tombstone counted like an attended one. So two disks of a trial gave its deletion to real stores, which later got the scan's copies, and a rebuild erased them.
 Now a rebuild deletes no data for an inherited tombstone, and its store erases only what came in the same run of the ledger (`tests/store/test_tombstones.py`).
+The same model found that an empty folder in a bucket with versions counted as the scan. It no longer does.
 
 **Cost.** Each new leader lists every store's tombstones, and reads all headers if some are lacking. Two old disks, or an old disk and an archived scan, still need `confirm-deletions`: they look just like a trial.
 

@@ -13,6 +13,7 @@ from tests.coordinator.test_reservations import stalled, wait_long
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.system.scans import random_scan
 from tests.system.test_retention import blobs_on
+from tests.system.test_reviving import retaken_frame_after_a_rebuild
 from tests.system.test_tombstones import delete, running
 from tests.waiting import eventually
 
@@ -70,3 +71,10 @@ def test_a_slice_that_was_saved_before_its_store_moved_is_saved_again():
     stage.result("w0", scan, 0, holders=("s0", "s1"))
     with the_bug():
         assert not scan.published(0)
+
+
+@open_bug
+def test_a_rebuild_knows_a_frame_whose_rival_got_503_from_another_store(tmp_path):
+    is_back = retaken_frame_after_a_rebuild(tmp_path / "farm", "store-1")
+    with the_bug():
+        assert is_back

@@ -326,3 +326,11 @@ def test_a_rebuild_lacks_an_unmounted_second_tree_and_takes_its_old_identity_fil
         assert said.returncode == 1 and "second file system" in said.stdout and "back: 1." in said.stdout, said
         (folder / "archive/second-copies" / name).touch()
         succeeds("rebuild", "--cluster", farm.file)
+
+
+def test_an_empty_folder_in_the_archive_does_not_contradict_a_tombstone_that_was_handed_on(tmp_path):
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        (folder / "archive/5c").mkdir()  # A bucket with versions lists an erased scan for ever.
+        (folder / "store-0/tombstones").write_text('["5c", "g/gone", null]')
+        succeeds("rebuild", "--cluster", farm.file)
+        assert problem_code(farm.ask("GET", scan_path("g/gone")), 410) == "deleted"

@@ -11,6 +11,7 @@ from tests.system import test_series as many
 from tests.system.commands import slicefarm, succeeds
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import Scan, random_scan
+from tests.system.test_drains import urls_of
 from tests.system.test_rebuilding import lose_ledger, running
 from tests.waiting import eventually
 
@@ -142,3 +143,27 @@ def test_a_scan_of_an_earlier_release_is_declared_by_an_audit_and_returns_althou
         farm.send(first, first.slots[-1:])
         for scan in (first, second):
             farm.check(scan)
+
+
+def retaken_frame_after_a_rebuild(folder, second_store):
+    """Its first pixels got 503 from store-0. Returns whether the acknowledged ones are back."""
+    scan = random_scan()
+    with running(folder, coordinators=1) as farm:
+        farm.open(scan)
+        (first,), farm.ingest = urls_of(farm, "store-0"), urls_of(farm, second_store)
+        for node in ("coordinator-0", "store-1"):
+            farm.kill(node)
+        path = f"{scan_path(scan.name)}/flats/0"
+        assert farm.http.put(first + path, scan.frames["flats"][1].tobytes()).status_code == 503
+        eventually(lambda: any(copy.name.startswith("flats.0.") for copy in copies_in(folder / "store-0")))
+        farm.restart("store-1")
+        assert farm.put(scan, "flats", 0).ok
+    lose_ledger(folder, None)
+    with running(folder, coordinators=1) as farm:
+        left, reply = rebuild(farm)["left"], farm.ask("GET", path)
+        assert reply.content == scan.frames["flats"][0].tobytes() if reply.ok else "flats/0" in str(left)
+        return reply.ok
+
+
+def test_a_frame_that_got_503_does_not_hide_the_one_that_was_acknowledged_in_its_place(tmp_path):
+    assert retaken_frame_after_a_rebuild(tmp_path / "farm", "store-0")

@@ -7,6 +7,7 @@ holds up nothing else.
 import asyncio
 import contextlib
 import contextvars
+import functools
 import logging
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
@@ -77,6 +78,7 @@ class _Rebuilder:
         if self._farm.config.archive_dir:
             async with self._containing(_ARCHIVE):
                 self._archived = await self._ask_archive(self._list_archive)
+                await self._forget_empty_folders({it.scan_id for it in told} - graves.keys())
         buried = {each for each in folders | self._archived if outer_id(each) in graves}
         await term.series.claim_folders(buried)  # So that a deleted series' segments are erased too.
         folders = (folders | self._archived) - buried
@@ -90,6 +92,13 @@ class _Rebuilder:
                 if absence := await self._ask_archive(self._stores.why_second_tree_is_absent):
                     raise unavailable(absence)
         self._farm.audits.survey_due = self._progress.done = True
+
+    async def _forget_empty_folders(self, scan_ids: set[str]) -> None:
+        """A bucket that keeps versions goes on listing a scan that has been erased."""
+        for folder in [each for each in self._archived if outer_id(each) in scan_ids]:
+            async with self._containing(folder):
+                if not await self._ask_archive(functools.partial(self._stores.find_in_archive, scan_id=folder)):
+                    self._archived.remove(folder)
 
     async def _bury_all(self, tombstones: Iterable[Tombstone]) -> None:
         for tombstone in tombstones:

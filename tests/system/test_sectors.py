@@ -107,6 +107,19 @@ def empty_the_nameless_files(folder):
     return lost_bytes
 
 
+def test_a_disk_that_takes_no_new_file_costs_its_scan_only_time(start_farm, tmp_path, monkeypatch):
+    (folder := tmp_path / "scratch").mkdir()
+    monkeypatch.setenv("TMPDIR", str(folder))
+    farm = short_of_memory(start_farm, scan := scan_of(**ORDINARY))
+    farm.open(scan)
+    eventually(lambda: farm.cluster()["workers"][0]["leased_rows"])
+    folder.rename(tmp_path / "gone")
+    farm.send(scan, scan.slots)
+    farm.check(scan)
+    assert not farm.cluster()["counters"].get("failed_tasks")
+    assert any("Cannot keep sums" in log.read_text() for log in farm.file.parent.rglob("*.log"))
+
+
 def test_a_disk_that_fails_the_sums_costs_their_scan_only_time(start_farm, tmp_path, monkeypatch):
     (folder := tmp_path / "scratch").mkdir()
     monkeypatch.setenv("TMPDIR", str(folder))

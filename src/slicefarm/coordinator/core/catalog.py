@@ -48,6 +48,7 @@ from slicefarm.model.records import (
     LOST_PREFIX,
     OPEN,
     PATIENT_ORDER,
+    REBUILT_KEY,
     ROSTER_KEY,
     SEALED_KEY,
     SILENCES_KEY,
@@ -327,6 +328,10 @@ class Catalog(CatalogView):
     def archive_claimed(self, identity: str) -> None:
         self.archive_identity = identity
         self.writes.append(Write({ARCHIVE_KEY: msgspec.msgpack.encode(identity)} | FORMAT_MARK))
+
+    def mark_rebuilt(self) -> None:
+        self.indexes.is_rebuilt = True
+        self.writes.append(Write({REBUILT_KEY: msgspec.msgpack.encode(self.indexes.feed_start)} | FORMAT_MARK))
 
     def _save_header(
         self, scan: Stored, put: Mapping[str, bytes], delete_prefixes: Sequence[str] = (), run: Run | None = None

@@ -24,6 +24,7 @@ from slicefarm.model.records import (
     LOSS_KEY,
     NAMES_PREFIX,
     NUMBERS_A_PAGE,
+    REBUILT_KEY,
     STALLED_PREFIX,
     TOTALS_PREFIX,
     Header,
@@ -49,6 +50,7 @@ class Indexes:
         self._last_event = max((totals.last_event for totals in self.totals.values()), default=0)
         self.feed_start = seq_at_loss(msgspec.msgpack.decode(values[LOSS_KEY])) if LOSS_KEY in values else 0
         """Its events come after this number."""
+        self.is_rebuilt = values.get(REBUILT_KEY) == msgspec.msgpack.encode(self.feed_start)
 
     def change(
         self, name: str, before: Header | None, after: Header, kind: EventKind | None = None

@@ -37,6 +37,6 @@ async def _never_ended(term: Term, scan: Stored) -> bool:
     for manifest in manifests_among(listings, archived):
         if found := await term.salvage.labelled(scan.id, manifest):
             is_beginning = scan.agrees_with(ended := found[1]) and scan.records.keys() <= ended.records.keys()
-            if is_beginning and how_far(ended) > how_far(scan):
+            if is_beginning and (how_far(ended), ended.header.ended) > (how_far(scan), False):
                 return False
     return True

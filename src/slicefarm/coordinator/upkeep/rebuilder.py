@@ -91,6 +91,9 @@ class _Rebuilder:
             async with self._containing(_ARCHIVE):
                 if absence := await self._ask_archive(self._stores.why_second_tree_is_absent):
                     raise unavailable(absence)
+        if not self._progress.lacking:
+            self._farm.upkeep.all_rebuilt()
+            await term.settle()
         self._farm.audits.survey_due = self._progress.done = True
 
     async def _forget_empty_folders(self, scan_ids: set[str]) -> None:

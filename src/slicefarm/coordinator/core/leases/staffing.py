@@ -49,7 +49,7 @@ class Staffing:
     def may_have_ended(self, scan: Queued) -> bool:
         """It is from before a restore of the ledger, and gets no leases until it is cleared."""
         is_older = seq_at_loss(scan.header.accepted_at or 0) < self._catalog.indexes.feed_start
-        return is_older and outer_id(scan.id) not in self._cleared
+        return is_older and not self._catalog.indexes.is_rebuilt and outer_id(scan.id) not in self._cleared
 
     def scan_cleared(self, scan: Queued) -> None:
         self._cleared.add(scan.id)

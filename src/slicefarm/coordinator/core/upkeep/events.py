@@ -129,6 +129,9 @@ class Upkeep:
     def check_found(self, series: Series, check: RowCheck) -> None:
         self._catalog.record_check(series, check)
 
+    def all_rebuilt(self) -> None:
+        self._catalog.mark_rebuilt()
+
     def scan_declared(self, scan: Stored) -> None:
         self._catalog.change_header(scan, is_labelled=True)
 

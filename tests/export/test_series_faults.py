@@ -86,3 +86,19 @@ def test_the_frames_of_an_incomplete_rerun_give_its_bytes(farm, client, tmp_path
         assert np.array_equal(reconstructed(raw)[0], volumes[first:])
     succeeds("submit", raw, "--scan", again := f"{series.name}-2", "--trust-angles", "--cluster", farm.file)
     assert np.array_equal(client.volumes(again), volumes[1:])
+
+
+@pytest.mark.parametrize(
+    ("flags", "spelt_out"),
+    [
+        (("--sweep", 1, "--sweep-width", 1), ("--pick-projections", "8-19")),
+        (("--skip-projections", "12-35"), ("--pick-projections", "0-11")),
+        (("--window", 36), ("--first-projection", 0)),
+        (("--window", 28), ("--first-projection", 8)),
+    ],
+)
+def test_recorded_windows_give_way_to_flags(farm, client, tmp_path, flags, spelt_out):
+    name = whole(farm, random_series(36, first_projection=8), 36)
+    for file in (raw := tmp_path / "raw.h5"), (twin := tmp_path / "twin.h5"):
+        export_frames(client, name, file)
+    assert np.array_equal(reconstructed(raw, *flags)[0], reconstructed(twin, *flags, *spelt_out)[0])

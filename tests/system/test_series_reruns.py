@@ -5,12 +5,13 @@ import numpy as np
 import pytest
 
 from slicefarm import Client, Problem
+from slicefarm.export import export_slices
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import volume_name
 from tests.system.commands import succeeds
 from tests.system.farm import scan_path
 from tests.system.scans import Scan
-from tests.system.test_retention import archived
+from tests.system.test_retention import archived, blobs_on
 from tests.system.test_series import begin, finish, random_series, send
 from tests.waiting import eventually
 
@@ -74,3 +75,38 @@ def test_a_series_without_its_own_manifest_gives_its_frames_and_slices(start_far
     assert [farm.get(path).content for path in paths] == before
     eventually(lambda: farm.status(series)["lost"], 60)
     assert [farm.status(series)["lost"][kind] for kind in ("frames", "slices")] == [0, 0]
+
+
+def test_a_series_warns_of_missing_projections_beside_missing_flats(farm, client):
+    farm.open(series := random_series(24))
+    farm.send(series, [("darks", 0), ("darks", 1), ("flats", 1)])
+    send(farm, series, sorted(set(range(24)) - {15, 17}))
+    client.cancel(series.name)
+    status = client.wait(client.rerun(series.name, f"{series.name}-1", Rerun(incomplete=True)).name, 30)
+    assert "2 of its projections" in status.warnings[0] and "1 of 2 flats" in status.warnings[1]
+    intact = client.recipe(volume_name(status.name, 0)).warnings
+    assert [text for text in intact if text.startswith("INCOMPLETE")] == status.warnings[1:2]
+
+
+def test_a_rerun_is_exported_while_its_originals_archive_is_away(start_farm, tmp_path):
+    farm = start_farm(archive_dir=(folder := tmp_path / "archive"), workers=1)
+    (series := random_series(24, max_projections=24)).frames["projections"][14:17] = 0
+    begin(farm, series)
+    send(farm, series, range(24))
+    farm.wait(series)
+    with Client.from_file(farm.file, patience_s=10) as client:
+        client.wait(name := client.rerun(series.name, "again", Rerun()).name, 30)
+        before = export_slices(client, name, tmp_path / "before.npy").warnings
+        client.archive(series.name)
+        eventually(lambda: farm.status(series)["archive"] == "done")
+        own = client.recipe(series.name).id
+        eventually(lambda: own not in str(blobs_on(farm)))
+        farm.kill("coordinator-0")
+        away = folder.rename(tmp_path / "away")
+        farm.restart("coordinator-0")
+        eventually(lambda: farm.ask("GET", "/v1/cluster").json()["admitting"])
+        assert "out of reach" in str(export_slices(client, name, tmp_path / "during.npy").warnings)
+        assert np.array_equal(np.load(tmp_path / "during.npy"), np.load(tmp_path / "before.npy"))
+        away.rename(folder)
+        eventually(lambda: "nothing but zeros" in str(client.status(volume_name(name, 1)).warnings))
+        assert export_slices(client, name, tmp_path / "after.npy").warnings == before

@@ -173,7 +173,9 @@ def reconstruct(
         Guard(file, Choices(**recipe, **flags, metadata=metadata), by_bands=True) as guard,
         engine.Threads(len(os.sched_getaffinity(0)) if threads is None else threads) as pool,
     ):
-        reconstruction = Reconstruction(file, guard.source, pool, out, guard.confirm)
+        # A file that only records its windows is swept in the volume that gives it its centre.
+        scan = guard.source if sweep is None or flags.get("window") else guard.source.volume(0)
+        reconstruction = Reconstruction(file, scan, pool, out, guard.confirm)
         if sweep is None:
             reconstruction.rows(rows or ":", flags["trust_angles"])
         else:

@@ -100,6 +100,7 @@ class SeriesShell:
             try:
                 volume.take_frames(*await self._keepers_of(volume))
                 volume.close()
+                volume.lacks_records = None
             except Problem as problem:
                 sources = {volume.header.rerun_of or volume.series.name, volume.header.flats_from}
                 is_away = problem.code == MANIFEST_MISSING and sources.isdisjoint(
@@ -107,7 +108,7 @@ class SeriesShell:
                 )
                 if problem.code not in GONE or (must_know and is_away):
                     raise
-                volume.frames_are_gone = True
+                volume.lacks_records = "away" if is_away else "gone"
 
     async def _keepers_of(self, volume: Volume) -> tuple[Stored, list[Segment]]:
         """Of its flats and darks, and of its projections."""

@@ -133,11 +133,12 @@ class _Export:
         return metadata
 
     async def _warnings_of_volumes(self, shared: list[str]) -> list[str]:
+        """From their statuses, since a recipe is refused while the records of its frames are out of reach."""
         numbers, warnings = iter(range(*self.request.volumes or (0, 0))), dict[int, list[str]]()
 
         async def ask() -> None:
             for number in numbers:
-                own = await self.client.recipe(volume_name(self.request.scan, number))
+                own = await self.client.status(volume_name(self.request.scan, number))
                 warnings[number] = [text for text in own.warnings if text not in shared]
 
         await all_of(ask() for _ in range(_THREADS))

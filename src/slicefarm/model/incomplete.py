@@ -31,7 +31,13 @@ def series_without(series: ScanSettings, missing: dict[FrameKind, list[int]]) ->
     """Its projections keep their numbers, and each volume leaves out those that it lacks."""
     references: dict[FrameKind, list[int]] = {kind: some for kind, some in missing.items() if kind != "projections"}
     fewer = with_references_as(series, doing_without(series.first_volume, references)) if references else series
+    if projections := missing.get("projections"):
+        fewer = noting(fewer, _lack_of_series(len(projections)))
     return replace(fewer, lost_frames=series.lost_frames + sum(map(len, missing.values())))
+
+
+def _lack_of_series(projections: int) -> str:
+    return f"{INCOMPLETE}: the series was made without {projections:,} of its projections."
 
 
 def origin_of_volume(origin: Origin, window: range) -> Origin:
@@ -48,6 +54,7 @@ def volume_without(series: ScanSettings, origin: Origin | None, number: int) -> 
     whole = series.volume(number)
     if not origin or not (every := origin.missing_frames.get("projections")):
         return whole
-    whole = replace(whole, lost_frames=whole.lost_frames - len(every))
+    notes = tuple(note for note in whole.notes if note != _lack_of_series(len(every)))
+    whole = replace(whole, lost_frames=whole.lost_frames - len(every), notes=notes)
     own = origin_of_volume(origin, series.windowing.projections_of(number)).missing_frames.get("projections")
     return doing_without(whole, {"projections": own}).as_wide_as(whole) if own else whole

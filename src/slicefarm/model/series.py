@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 MAX_PROJECTIONS = 100_000_000
 _NEEDED = ("angle_start_deg", "angle_step_deg", "max_projections", "window")
 SERIES_FIELDS = (*_NEEDED, "stride", "first_projection", "volumes", "earlier_projections", "absent_projections")
-_REFUSED = ("skip_projections", "pick_projections", "closing_flats")
+NOT_FOR_SERIES = ("skip_projections", "pick_projections", "closing_flats")
 
 
 def check_series(series: "ScanSettings", most_window: int) -> None:
@@ -28,8 +28,8 @@ def check_series(series: "ScanSettings", most_window: int) -> None:
         raise invalid(f"A series needs {', '.join(_NEEDED)}. This one lacks {', '.join(lacking)}.")
     if series.angles_deg:
         raise invalid("Give either angles_deg, for one volume, or angle_step_deg and the rest, for a series.")
-    if series.turn is not None or any(getattr(series, name) for name in _REFUSED):
-        raise invalid(f"A series takes none of turn, {', '.join(_REFUSED)}.")
+    if series.turn is not None or any(getattr(series, name) for name in NOT_FOR_SERIES):
+        raise invalid(f"A series takes none of turn, {', '.join(NOT_FOR_SERIES)}.")
     require_within("angle_start_deg", series.angle_start_deg or 0, -1e5, 1e5)
     require_within("The size of angle_step_deg", abs(series.angle_step_deg or 0), 1e-6, 360)
     require_within("max_projections", series.max_projections or 0, 1, MAX_PROJECTIONS)

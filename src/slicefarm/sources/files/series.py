@@ -15,6 +15,7 @@ from slicefarm.model.errors import invalid
 from slicefarm.model.processing import require_within
 from slicefarm.model.scan import MAX_ANGLES, MAX_PROJECTIONS, FrameKind, ScanSettings
 from slicefarm.model.selection import runs, turns
+from slicefarm.model.series import NOT_FOR_SERIES
 from slicefarm.model.windowing import Windowing
 from slicefarm.sources.files.angle_steps import Degrees, Indexes
 from slicefarm.sources.files.choices import Choices
@@ -33,10 +34,15 @@ _LOST_AT_THE_END = 0.1
 
 
 def with_recorded_windows(choices: Choices, recorded: Mapping[str, Any]) -> Choices:
-    """A file that was written from a series is one, unless one volume is picked. Another window is its own stride."""
-    if not recorded or choices.pick_projections or choices.turn is not None:
+    """A file that was written from a series is one, unless the user asks for what only one volume can have.
+
+    Another window is its own stride, and begins at 0 if it is too long to begin where the recorded ones do.
+    """
+    is_one_volume = choices.turn is not None or any(getattr(choices, name) for name in NOT_FOR_SERIES)
+    if not recorded or is_one_volume:
         return choices
-    kept = ["first_projection"]
+    room = recorded.get("max_projections", 0) - (recorded.get("first_projection") or 0)
+    kept = ["first_projection"] * (choices.window is None or choices.window <= room)
     if choices.window in (None, recorded.get("window")):
         kept += ["window", "stride"]
         kept += ["volumes"] * (choices.stride in (None, recorded.get("stride")))

@@ -3,6 +3,7 @@
 import math
 import secrets
 from collections.abc import Iterable, Mapping
+from typing import Literal
 
 from msgspec.structs import replace
 
@@ -19,6 +20,7 @@ from slicefarm.model.scan import ScanSettings, slot, volume_name
 from slicefarm.model.segments import Kind, inner_id, segment_name, slice_home
 
 _ANGLES_GONE = "It has only the planned angles, since the measured ones are with frames that cannot be found."
+_FRAMES_AWAY = "Its frames are out of reach, so any warnings about frames of zeros or measured angles are left out."
 
 
 class Volume(Scan):
@@ -54,8 +56,8 @@ class Volume(Scan):
         self.keepers: dict[Stored, int] = {}
         """While it is open: those that have its frames, and their `moves` when it last looked."""
         self.dealt_s = -math.inf
-        self.frames_are_gone = False
-        """Their records were wanted, and cannot be found."""
+        self.lacks_records: Literal["away", "gone"] | None = None
+        """Those of its frames were wanted, and are out of reach or gone for good."""
         self._reads_archive, self._home_moves = False, 0
 
     @property
@@ -93,7 +95,9 @@ class Volume(Scan):
 
     def _told(self) -> tuple[Report, list[str]]:
         report, warnings = super()._told()
-        return report, warnings + [_ANGLES_GONE] * bool(self.frames_are_gone and self.acquired.measured_angles)
+        if self.lacks_records == "away":
+            return report, [*warnings, _FRAMES_AWAY]
+        return report, warnings + [_ANGLES_GONE] * bool(self.lacks_records and self.acquired.measured_angles)
 
     @property
     def home_id(self) -> str:

@@ -54,3 +54,20 @@ def test_a_rerun_is_admitted_with_the_length_that_its_series_came_to(ending):
     assert (status.volumes, status.saved_frames) == (WINDOW + 1, 2 * WINDOW + 1)
     with pytest.raises(Problem, match="too few for one such window"):
         stage.rerun("g/c", series, first_projection=WINDOW + 1)
+
+
+@pytest.mark.parametrize(
+    ("choice", "doubt", "center"),
+    [
+        ({"pick_projections": (*range(0, 72, 5),)}, None, 31),
+        ({"skip_projections": (*range(0, 72, 3),)}, None, 31),
+        ({"pick_projections": (*range(36, 72, 3),)}, None, None),
+        ({"skip_projections": (*range(20, 50),)}, None, None),
+        ({"skip_projections": (*range(0, 72, 3),)}, "It is doubtful.", None),
+    ],
+)
+def test_thinning_the_whole_scan_keeps_a_sure_centre(choice, doubt, center):
+    scan = two_turns(stage := Stage(), "g/a")
+    stage.farm.lifecycle.search_ended(scan, CenterSearch(center=31, spread=0, doubt=doubt))
+    stage.farm.lifecycle.search_settled(scan)
+    assert plan_rerun(scan, Rerun(**choice))[0].center == center

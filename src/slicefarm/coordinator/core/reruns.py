@@ -1,6 +1,7 @@
 """What a request to reconstruct a scan again amounts to: a scan of its own, whose frames are the original's."""
 
 import itertools
+import statistics
 from collections.abc import Collection, Sequence
 
 from msgspec import UNSET
@@ -186,7 +187,16 @@ def _takes_other_projections(asked: Rerun, scan: Queued) -> bool:
     every = zip(sorted(numbers(range(settings.angles))), settings.angles_deg, strict=True)
     angles = [angle for number, angle in every if number in after]
     can_be_searched = len(angles) > 1 and arc_deg(angles) * len(angles) / (len(angles) - 1) >= _SEARCHED_ARC_DEG
-    return len(before ^ after) > _FEW_OTHERS * len(before) and can_be_searched
+    dropped = len(before - after) if _center_doubts(scan) else _dropped_in_stretches(before, after)
+    return len(after - before) + dropped > _FEW_OTHERS * len(before) and can_be_searched
+
+
+def _dropped_in_stretches(before: set[int], after: set[int]) -> int:
+    """Mere thinning does not count. What it leaves turned about the same axis, and shows that less well."""
+    places = [-1, *(place for place, number in enumerate(sorted(before)) if number in after), len(before)]
+    steps = [later - earlier for earlier, later in itertools.pairwise(places)]
+    usual = statistics.median_low(steps[1:-1] or [1])
+    return sum(step - 1 for step in steps if step > 2 * usual)
 
 
 def _center_doubts(scan: Queued) -> list[str]:

@@ -81,6 +81,9 @@ class Lifecycle:
         series.has_stopped = series.awaits_frames and is_silent
         if had_stopped and series.awaits_frames and not is_silent:  # Later scans were admitted without its frames.
             series.has_resumed, series.overran_s = True, self._fleet.now_s
+        was_cold, series.was_cold = series.was_cold, series.is_cold
+        if was_cold and not (series.is_cold or owner.last_flats_are_due):  # No forecast had its backlog at this time.
+            series.overran_s = self._fleet.now_s
         self._volumes.look_after(series)
         self._segments.rest(series, silence_s)
         if source and not course.volumes.limit:

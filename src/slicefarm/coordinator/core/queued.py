@@ -104,6 +104,11 @@ class Queued(Stored):
         return [scan for scan in (self.source, self.lender) if scan]
 
     @property
+    def paced_by(self) -> "Queued":
+        """The one whose detector brings its work."""
+        return self
+
+    @property
     def reads_archive(self) -> bool:
         return any(scan.header.archive == "done" for scan in self.sources)
 
@@ -125,6 +130,12 @@ class Queued(Stored):
         overtaking = self.frames - len(self.unsaved) - references - declared.fps * _DISORDER_S
         flats_last = (declared.flats_last and not late_flats) or overtaking > 0
         return flats_last and self.unsaved.first_position < references
+
+    @property
+    def last_flats_are_due(self) -> bool:
+        """They were declared to follow the projections, and about all of those have come."""
+        declared = self.declared
+        return bool(declared.flats_last) and self.saved_projections >= declared.angles - declared.fps * _DISORDER_S
 
     def take_new(self, frames: Mapping[str, Record]) -> Mapping[str, Record]:
         new = {place: record for place, record in frames.items() if place in self.unsaved}
@@ -164,7 +175,7 @@ class Queued(Stored):
     @property
     def needs_a_place(self) -> bool:
         """Its frames have not come as the forecasts had them, since its place in the queue was last judged."""
-        has_outrun = self.arrival.outran_s > self.reordered_s or bool(self.gives_way_to and not self.unsaved)
+        has_outrun = self.arrival.outran_s > self.reordered_s or bool(self.gives_way_to and not self.paced_by.unsaved)
         return (self.has_resumed or has_outrun) and not self.header.is_patient
 
     @property

@@ -115,7 +115,7 @@ class Admission:
         self._reordered_s, self._outlooks_at_s = now_s, -math.inf
         outlooks = self._all_outlooks(scan, queue)
         reordering = Reordering(scan, queue, outlooks, now_s)
-        if has_resumed or not scan.unsaved:
+        if has_resumed or not scan.paced_by.unsaved:
             return reordering.after_resuming() if has_resumed else reordering.after_outrunning()
         moved = reordering.after_outrunning()
         scan.gives_way_to = {other.id for other in moved[queue.index(scan) : moved.index(scan)]}

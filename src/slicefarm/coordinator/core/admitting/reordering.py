@@ -65,6 +65,6 @@ class Reordering:
         forecasts = [(outlook.usable, outlook.forecasts(queue)) for outlook in self._outlooks]
         return {
             scan: max(each[place + 1].tail_s - usable * scan.declared.deadline_s for usable, each in forecasts)
-            + (0 if scan.unsaved else self._now_s - scan.silent_since_s)
+            + (0 if scan.paced_by.unsaved else self._now_s - scan.silent_since_s)
             for place, scan in enumerate(queue[first:], first)
         }

@@ -146,8 +146,9 @@ class Leasing:
         active = [scan for scan in (*active, *self._volumes_to_watch()) if not self._staffing.may_have_ended(scan)]
         for scan in (scan for scan in active if not scan.failures.verdict):
             with self._containing(scan):
-                scan.arrival.observe(self._fleet.now_s, len(scan.unsaved), scan.saved_projections)
-                if scan.arrival.has_just_lost and not self._fleet.meters.stores_are_busy:
+                pacer = scan.paced_by
+                scan.arrival.observe(self._fleet.now_s, len(scan.unsaved), pacer.saved_projections)
+                if pacer.arrival.has_just_lost and not (scan.has_stopped or self._fleet.meters.stores_are_busy):
                     scan.overran_s = self._fleet.now_s
                 if not isinstance(scan, Scan):
                     continue

@@ -80,6 +80,8 @@ class Series(Queued):
         self.unfed = 0.0
         """The frames that have come since its volumes were last given any between two ticks."""
         self.has_ended_segments = False
+        self.was_cold = False
+        """At the last tick."""
         for place, record in records.items():
             self.remember(place, record)
 
@@ -205,6 +207,10 @@ class Series(Queued):
 
     def borrow_frames(self, source: Self, lender: Queued | None = None) -> None:
         self.source, self.lender = source, lender
+
+    @property
+    def paced_by(self) -> Queued:
+        return self if self.does_without else self.source or self
 
     @property
     def volumes_left(self) -> int:

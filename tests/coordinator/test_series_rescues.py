@@ -1,0 +1,83 @@
+"""A series' work that comes at another time than was forecast gives way, and so does that of its followers."""
+
+import pytest
+
+from slicefarm.model.messages.stores import SavedFrames
+from slicefarm.model.records import Record
+from slicefarm.model.segments import frame_home
+from tests.coordinator.stage import HOLDERS, Stage, settings
+from tests.coordinator.test_series_admission import series
+
+
+@pytest.fixture
+def stage():
+    stage = Stage(workers=3)
+    stage.workers = {name: {"gups": 0.01} for name in stage.workers}
+    stage.wait(0.1)
+    return stage
+
+
+def send(stage, scan, projections, fps):
+    """The next so many."""
+    for first in range(scan.saved_projections, scan.saved_projections + projections, fps):
+        for index in range(first, first + fps):
+            records = {(slot := f"projections/{index}"): Record(f"{index:x}", HOLDERS)}
+            stage.farm.frames.reported(SavedFrames(frame_home(scan.id, slot), records, {"store": 1.0}))
+        stage.wait(1)
+
+
+def follow(stage, source):
+    follower = stage.rerun("g/fine", source, stride=90)
+    stage.settle()
+    stage.wait(0.2)
+    return follower
+
+
+def goes_first(stage, scan):
+    shared = [tasks for tasks in map(stage.tasks, stage.workers) if scan.id in {task.scan_id for task in tasks}]
+    return shared and all(tasks[0].scan_id == scan.id for tasks in shared)
+
+
+@pytest.mark.parametrize("declared", [{"deadline_s": 12}, {"flats_last": True, "deadline_s": 3000}], ids=str)
+def test_the_backlog_that_a_late_flat_frees_gives_way_to_a_scan_that_was_accepted_meanwhile(stage, declared):
+    held = stage.accept("g/held", series(600, 12, 256, fps=15, window=90, **declared))
+    send(stage, held, 600, fps=15)
+    other = stage.accept("h/other", settings(12, 256, 200, fps=100, deadline_s=18))
+    stage.save(held, ["flats/0"])
+    stage.wait(0.5)
+    stage.save(other)
+    send(stage, held, 90, fps=15)
+    assert other.rescue < held.rescue and held.has_overrun
+
+
+def test_a_series_whose_flats_come_last_as_declared_has_not_overrun(stage):
+    cold = stage.accept("g/cold", series(12, 12, 256, fps=15, window=90, flats_last=True))
+    send(stage, cold, 180, fps=15)
+    stage.save(cold, ["flats/0"])
+    stage.wait(0.5)
+    assert cold.open and cold.overran_s < cold.arrival.began_s
+
+
+def followed(stage):
+    source = stage.accept("g/source", series(300, 12, 256, fps=10, window=90, stride=1800, deadline_s=8))
+    stage.save(source, ["flats/0"])
+    send(stage, source, 20, fps=10)
+    follower = follow(stage, source)
+    other = stage.accept("h/other", settings(12, 256, 250, fps=20, deadline_s=30, flats_last=True))
+    assert follower.header.order < other.header.order
+    return source, follower, other
+
+
+def test_the_surplus_of_a_fast_series_waits_for_a_later_scan_in_its_follower_too(stage):
+    source, follower, other = followed(stage)
+    send(stage, source, 2000, fps=500)
+    scans = stage.farm.catalog.open
+    assert follower.header.order < other.header.order
+    assert follower.open[0].order_of((), scans) < other.order_of((), scans) < follower.open[2].order_of((), scans)
+
+
+@pytest.mark.parametrize(("fps", "overruns"), [(10, False), (2, True)])
+def test_a_follower_loses_time_with_its_source(stage, fps, overruns):
+    source, follower, other = followed(stage)
+    send(stage, source, 6 * fps, fps)
+    assert (follower.overran_s > other.arrival.began_s) == overruns and not follower.gives_way_to

@@ -14,3 +14,5 @@ behind. Time that the store itself takes does not count.
 **Cost.** A reader below 35 kB/s on a connection is now really dropped.
 
 **Tests.** `tests/net/test_front.py`.
+
+A model that tested this fix had a reader at 40 kB/s dropped. The kernel asks for more only once a third of its buffer is free, which took over 30 s. A reader is now also credited with what leaves that buffer.

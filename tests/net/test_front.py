@@ -257,6 +257,25 @@ async def test_a_reader_is_dropped_only_below_the_least_rate(is_streamed, share_
     assert (taken > MOST_BYTES) == (share_of_least_rate > 1)
 
 
+async def test_a_reader_is_credited_with_what_leaves_the_kernels_buffer(monkeypatch):
+    async def give(_):
+        return Pieces(bytes(600_000))
+
+    monkeypatch.setattr("slicefarm.net.front._READER_SILENCE_S", 2)
+    monkeypatch.setattr("slicefarm.net.front._READER_BYTES", 100_000)
+    (near, far), taken = socket.socketpair(), 0
+    near.setblocking(False)
+    far.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 200_000)
+    async with contextlib.aclosing(Front([route("GET", "/large", give)], [])) as front:
+        with near:
+            front.adopt(far, None)
+            near.send(b"GET /large HTTP/1.0\r\n\r\n")
+            while piece := await asyncio.get_running_loop().sock_recv(near, 10_000):
+                taken += len(piece)
+                await asyncio.sleep(len(piece) / 70_000)
+    assert taken > 600_000
+
+
 async def test_idle_connections_cost_a_tick_nothing_and_still_time_out():
     among, looks = Connections(), []
     idle, busy = Connection(among), Connection(among)

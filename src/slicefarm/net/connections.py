@@ -100,6 +100,7 @@ class Connection:
     def __init__(self, among: Connections) -> None:
         self.unread = bytearray()
         self.silent_s, self.timeout_s, self._s_per_byte = 0.0, math.inf, 0.0
+        self._credited = 0
         self.is_lost = self.is_overdue = self._is_reading_paused = self._is_sending = False
         self._among, self._loop = among, asyncio.get_running_loop()
         self._scratch = among.scratch[:_UNREAD_BYTES]
@@ -149,7 +150,8 @@ class Connection:
 
     def sent(self, count: int) -> None:
         if self._s_per_byte:
-            self.silent_s = max(0, self.silent_s - count * self._s_per_byte)
+            self._credit(max(0, count - self._credited))
+            self._credited = max(0, self._credited - count)
         elif self._is_sending:
             self.silent_s = 0
         if self._is_sending:
@@ -157,6 +159,9 @@ class Connection:
                 self.on_upload()
             if not self.transport.is_writing:
                 self.wake()
+
+    def _credit(self, count: int) -> None:
+        self.silent_s = max(0, self.silent_s - count * self._s_per_byte)
 
     def age(self, seconds: float) -> None:
         self.silent_s += seconds
@@ -169,10 +174,14 @@ class Connection:
 
     def look_at_upload(self) -> None:
         """The kernel takes megabytes at once, which a slow link needs minutes to carry."""
-        if self.on_upload and not self.transport.is_closing():
+        if (self.on_upload or self._s_per_byte) and not self.transport.is_closing():
             with contextlib.suppress(OSError):  # Only Linux tells.
                 before, self._queued = self._queued, fcntl.ioctl(self.transport.socket, termios.TIOCOUTQ, bytes(4))
-                if self._queued != before and any(before):
+                if not self.on_upload:
+                    gone = max(0, memoryview(before).cast("i")[0] - memoryview(self._queued).cast("i")[0])
+                    self._credit(gone)
+                    self._credited += gone  # The kernel asks for more only once a third of its buffer is free.
+                elif self._queued != before and any(before):
                     self.silent_s = 0
                     self.on_upload()
 
@@ -183,6 +192,7 @@ class Connection:
     def allow(self, timeout_s: float, least_bytes: int = 0, behind_s: float = 0) -> None:
         """With `least_bytes`, the peer must take so many in that time. Its silence is then how far it is behind."""
         self.silent_s, self.timeout_s, self._s_per_byte = behind_s, timeout_s, least_bytes and timeout_s / least_bytes
+        self._credited *= bool(least_bytes)
         if timeout_s < IDLE_S and self in self._among.open:
             self._among.watched.add(self)
             self._among.keep_ticking()

@@ -81,3 +81,18 @@ def test_a_follower_loses_time_with_its_source(stage, fps, overruns):
     source, follower, other = followed(stage)
     send(stage, source, 6 * fps, fps)
     assert (follower.overran_s > other.arrival.began_s) == overruns and not follower.gives_way_to
+
+
+@pytest.mark.parametrize(("fps", "gives_way"), [(10, False), (500, True)])
+def test_a_new_leader_knows_whether_a_series_is_ahead_of_its_rate(stage, fps, gives_way):
+    asked = {"a" * 16: series(900, 12, 256, fps=10, window=90), "b" * 16: settings(12, 256, 210, fps=7, deadline_s=20)}
+    for scan_id, each in asked.items():
+        stage.farm.accepting.scan_requested(f"{scan_id}/scan", each, scan_id, stage.farm.unix_s)
+    stage.save(fast := stage.farm.catalog.open["a" * 16], ["flats/0"])
+    send(stage, fast, 4 * fps, fps)
+    stage.settle()
+    stage.fail_over()
+    stage.save(fast := stage.farm.catalog.open[fast.id], ["flats/0"])
+    send(stage, fast, 4 * fps, 4 * fps)  # It learns of them all before its first tick.
+    stage.wait(1)
+    assert bool(fast.gives_way_to) == gives_way and fast.arrival.due < 90

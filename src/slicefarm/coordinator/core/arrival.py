@@ -23,19 +23,25 @@ class Arrival:
         self.is_ahead = False
         """They have come before their time, and have not only caught up."""
         self.began_s, self.outran_s = math.inf, -math.inf
-        """When it was first observed, and when it last gained."""
+        """When it was first observed, or else accepted by an earlier leader, and when it last gained."""
         self.due = 0.0
         """The projections that it would have by now, and a little later, had it never been faster than it declared."""
         self.has_just_lost = False
         """The last observation found it some seconds further behind the declared rate."""
-        self._end_s = math.inf
+        self._first_s = self._end_s = math.inf
         self._first_projections, self._least_lead_s, self._lowest_lead_s = 0, 0.0, 0.0
 
-    def observe(self, now_s: float, unsaved: int, projections: int) -> None:
-        """`projections` are those that are saved. Flats and darks bring no work forward."""
+    def observe(self, now_s: float, unsaved: int, projections: int, sender: "Arrival | None" = None) -> None:
+        """`projections` are those that are saved. Flats and darks bring no work forward.
+
+        `sender` is that of the scan whose frames these are, if it is still sending.
+        """
         if not (changes := self._changes):
-            self.began_s, self._first_projections = now_s, projections
-        lead_s = (projections - self._first_projections) / self._fps - (now_s - self.began_s)
+            self._first_s, self._first_projections = now_s, projections
+            if sender and max(self.began_s, sender.began_s) < now_s:  # A gain under an earlier leader still counts.
+                self._first_projections = min(projections, round(self._fps * (now_s - sender.began_s)))
+            self.began_s = min(self.began_s, now_s)
+        lead_s = (projections - self._first_projections) / self._fps - (now_s - self._first_s)
         if (gain_s := lead_s - self._least_lead_s) > (enough_s := _AHEAD_S + 1 / self._fps):
             self.gained_s, self.outran_s, self._least_lead_s = self.gained_s + gain_s, now_s, lead_s
             self.is_ahead |= lead_s > enough_s

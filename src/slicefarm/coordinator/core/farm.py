@@ -205,6 +205,9 @@ class Farm:
     def took_over(self, unix_s: float) -> None:
         """The first event of a term."""
         self.unix_s = unix_s
+        for scan in self._catalog.open.values():
+            if accepted_at := scan.header.accepted_at:
+                scan.arrival.began_s = self.fleet.now_s - max(0, unix_s - accepted_at)
         self.tails.took_over()
         self.enrolling.entries_seen(self.fleet.members.nodes)
         for scan in {each for active in self.catalog.active() for each in (active, *active.sources)}:

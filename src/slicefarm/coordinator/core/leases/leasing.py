@@ -147,7 +147,8 @@ class Leasing:
         for scan in (scan for scan in active if not scan.failures.verdict):
             with self._containing(scan):
                 pacer = scan.paced_by
-                scan.arrival.observe(self._fleet.now_s, len(scan.unsaved), pacer.saved_projections)
+                sender = pacer.arrival if pacer.unsaved else None
+                scan.arrival.observe(self._fleet.now_s, len(scan.unsaved), pacer.saved_projections, sender)
                 if pacer.arrival.has_just_lost and not (scan.has_stopped or self._fleet.meters.stores_are_busy):
                     scan.overran_s = self._fleet.now_s
                 if not isinstance(scan, Scan):

@@ -33,11 +33,6 @@ def follow(stage, source):
     return follower
 
 
-def goes_first(stage, scan):
-    shared = [tasks for tasks in map(stage.tasks, stage.workers) if scan.id in {task.scan_id for task in tasks}]
-    return shared and all(tasks[0].scan_id == scan.id for tasks in shared)
-
-
 @pytest.mark.parametrize("declared", [{"deadline_s": 12}, {"flats_last": True, "deadline_s": 3000}], ids=str)
 def test_the_backlog_that_a_late_flat_frees_gives_way_to_a_scan_that_was_accepted_meanwhile(stage, declared):
     held = stage.accept("g/held", series(600, 12, 256, fps=15, window=90, **declared))

@@ -16,6 +16,7 @@ A model that tested the fix from outside found five faults. A re-run knew its or
 A long series lost its report, which is now in its declaration. And nothing wrote the measured angles that 0.9.0 had saved: the audit at a scan's first stall does.
 A frame that got 503 left its slot in doubt if other pixels won it later. A store now remembers such frames, and saves the winner. That leaves a winner that goes through another store, until an audit drops the loser.
 Preferring the frame with two copies would give wrong pixels if a store's disk was lost with the ledger.
+A model that reviewed the tests found that a declaration could count on a store that had been drained meanwhile. The commit now checks the sidecars' holders too (`tests/system/test_drains.py`).
 
 **Cost.** One more synced write for each scan on each store that takes its frames, and a drop at its end. Slices outside whole segments are computed again, perhaps in another order. The tail counts from the rebuild. A frame that was never answered may come back as saved. A slot with two frames and no recorded winner stays unsaved, and is named. Unfinished re-runs do not come back.
 

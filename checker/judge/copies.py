@@ -9,7 +9,6 @@ from checker.judge.story import Story, cite, missing, stories
 from checker.judge.timing import RECOVERY_S
 from slicefarm.model.records import MANIFEST_SLOT
 from slicefarm.model.scan import FRAME_KINDS
-from slicefarm.model.sidecars import SIDECAR_KINDS, is_sidecar
 
 UNSEEN = "unseen"
 """The kind of a fault that stands for any that someone else injects."""
@@ -20,6 +19,8 @@ _CUT_ONE_LINK = ("pair", "cut_then_kill")
 """With a coordinator and a store at each end, both stores are unheard, but the leader loses only one."""
 _LEAVE_A_STORE_RUNNING = ("clock", "full_shared", *_CUTS)
 _LEAVE_A_DISK_ALONE = ("clock", "pause", "slow", *_CUTS)
+_SIDECARS = ("declaration/", "winners/")
+"""No scan of the checker has measured angles."""
 
 
 def two_copies(history: History) -> Iterator[str]:
@@ -76,14 +77,17 @@ def drained_store_can_go(history: History) -> Iterator[str]:
 
 
 def rollback_removes_nothing(history: History) -> Iterator[str]:
-    """Only frames and their sidecars may be added: without a ledger nobody can tell that a refused frame lost."""
+    """Only frames may be added, with their scan's declaration: without a ledger nobody can tell that they lost."""
     latest = history.all(Audit)[-1:]
     audited = {copy for audit in latest for copy in audit.copies}
     for remains in history.all(Remains):
         for copy in audited - set(remains.copies):
             yield f"{copy} was removed or changed after the ledger went back"
-        for copy in set(remains.copies) - audited:
-            if not copy.file.startswith(FRAME_KINDS + SIDECAR_KINDS):
+        added = set(remains.copies) - audited
+        frames = {copy for copy in added if copy.file.startswith(FRAME_KINDS)}
+        contested = {copy.folder for copy in frames}
+        for copy in added - frames:
+            if not (copy.file.startswith("declaration.0.") and copy.folder in contested):
                 yield f"{copy} was made after the ledger went back"
         for folder in (folder for audit in latest for folder in audit.archive):
             if folder not in remains.archive:
@@ -151,7 +155,7 @@ def _held(audit: Audit) -> Counter[frozenset[str]]:
 
 def _describing(blobs: set[str]) -> set[str]:
     """Beside a manifest, sidecars are orphans."""
-    return blobs & {MANIFEST_SLOT} or set(filter(is_sidecar, blobs))
+    return blobs & {MANIFEST_SLOT} or {blob for blob in blobs if blob.startswith(_SIDECARS)}
 
 
 def _expected(history: History, audit: Audit) -> Counter[frozenset[str]]:

@@ -65,6 +65,9 @@ GOOD = {
     "a refused frame's copy outlives a rollback": audited(
         COPIES, a=Remains(copies=[*COPIES, Copy("c", "id", "flats.0.x", "x")])
     ),
+    "so does its declaration": audited(
+        COPIES, a=Remains(copies=[*COPIES, *(Copy("c", "id", it, "x") for it in ("flats.0.x", "declaration.0.x"))])
+    ),
     "an outage takes a moment to show": good(a=fault("kill", 28, 33), b=call(31, "cluster", health="ok"), c=PROBE),
     "a quick takeover": good(a=fault("kill", 28, 33), b=Fetch(start_s=28, end_s=32), c=PROBE),
     "silence while two machines are down": good(a=fault("kill", 40, 50), b=fault("pause", 41, 50, lone=False)),
@@ -137,6 +140,14 @@ BAD = [
     ("no_orphans", audited([*COPIES, *(replace(copy, is_undescribed=False) for copy in UNDESCRIBED)])),
     ("rollback_removes_nothing", audited(COPIES, a=Remains(copies=COPIES[1:]))),
     ("rollback_removes_nothing", audited(COPIES, a=Remains(copies=[*COPIES, Copy("c", "id", "slices.0.x", "x")]))),
+    *(
+        ("rollback_removes_nothing", audited(COPIES, a=Remains(copies=[*COPIES, *added])))
+        for added in (
+            [Copy("c", "id", "declaration.0.x", "x")],
+            [Copy("c", "id", "flats.0.x", "x"), Copy("c", "id", "winners.7.x", "x")],
+        )
+    ),
+    ("no_orphans", audited([*COPIES, *(Copy(machine, "id", "angles.7.x", "x") for machine in "ab")])),
     ("quick_takeover", good(a=fault("kill", 28, 34), b=PROBE)),
     ("quick_takeover", good(a=fault("kill", 28, 33))),  # Only probes count.
     ("readable_with_one_down", good(a=fault("pause", 40, 50), b=Fetch(start_s=41, end_s=46.5))),

@@ -47,6 +47,7 @@ def test_no_frame_goes_to_two_drained_stores(start_farm, fault):
         farm.signal(name, signal.SIGCONT)
     farm.send(scan, scan.slots[:8])
     assert [frames_on(farm, name) for name in staying + drained] == [8, 8, 0, 0]
+    assert not blobs_on(farm, *drained)
 
 
 def test_a_frame_that_was_being_written_as_its_store_was_paused_and_drained_gets_two_other_holders(start_farm):
@@ -68,6 +69,7 @@ def test_a_frame_that_was_being_written_as_its_store_was_paused_and_drained_gets
         farm.signal("store-2", signal.SIGCONT)
         assert reply.result().status_code == 201 or farm.put(scan, kind, index).status_code == 201
     assert [frames_on(farm, name) for name in peers] == [1, 1]
+    assert [len(blobs_on(farm, name)) for name in peers] == [2, 2]  # With its declaration.
     farm.restart("coordinator-0")
     eventually(lambda: not blobs_on(farm, "store-2"))
 

@@ -39,6 +39,8 @@ class Commit(msgspec.Struct, frozen=True):
     size_bytes: int = 0
     written_at: tuple[StoreNode, ...] = ()
     """The holders' entries, as their writer knew them."""
+    sidecars: tuple[tuple[str, ...], ...] = ()
+    """The holders of each sidecar that was written apart."""
 
     @property
     def may_wait_s(self) -> float:
@@ -48,7 +50,7 @@ class Commit(msgspec.Struct, frozen=True):
         return self.records if door.end is None else {s: it for s, it in self.records.items() if door.admits(s)}
 
     def is_safe(self, members: Membership, sealed: Set[str]) -> bool:
-        pairs = {record.holders for record in self.records.values()}
+        pairs = {record.holders for record in self.records.values()}.union(self.sidecars)
         are_members = all(members.machines(pair) >= 2 and sealed.isdisjoint(pair) for pair in pairs)
         return are_members and not any(map(members.has_moved, self.written_at))
 

@@ -37,6 +37,8 @@ _MOST_UNANSWERED, _UNANSWERED_S = 8192, 600
 _STRAINED_GAPS = 6
 """A strained process gathers for so many times its lateness. In the usual gaps it would take in only one frame."""
 
+_Holders = tuple[str, ...]
+
 
 @dataclass
 class _PendingBatch:
@@ -51,8 +53,9 @@ class Saver:
     def __init__(self, writer: CopyWriter, commit: Callable[[Commit], Awaitable[Saved]], strain: Strain) -> None:
         self._writer, self._commit, self._strain = writer, commit, strain
         self._gathering: dict[str, _PendingBatch] = {}
-        self._declarations: dict[str, Declaration] = {}
-        self._declaring: dict[str, asyncio.Task[Problem | None]] = {}
+        self._declarations: dict[str, Declaration | None] = {}
+        """None once a commit has checked its holders. Audits look after it from then on."""
+        self._declaring: dict[str, asyncio.Task[_Holders | Problem]] = {}
         self._unanswered = TTLCache[tuple[str, str], set[tuple[str, str, float | None]]](
             _MOST_UNANSWERED, _UNANSWERED_S
         )
@@ -63,7 +66,7 @@ class Saver:
 
     def declare(self, declaration: Declaration) -> None:
         """It goes with the scan's next frames."""
-        self._declarations[declaration.header.id] = declaration
+        self._declarations.setdefault(declaration.header.id, declaration)
 
     def forget(self, scan_id: str) -> None:
         self._declarations.pop(scan_id, None)
@@ -121,7 +124,7 @@ class Saver:
         offered = [(frame.slot, frame.digest, frame.angle_deg) for frame in batch.frames]
         try:
             async with self._unrecorded(len(batch.frames)):
-                saved = await self._commit(await self._write(scan_id, batch))
+                saved = await self._write_and_commit(scan_id, batch)
             if self._unanswered:
                 offered += [rival for slot in saved.records for rival in self._unanswered.pop((scan_id, slot), ())]
             if winners := _winners_over(offered, saved.records):
@@ -146,6 +149,18 @@ class Saver:
             self._unrecorded_frames -= frames
             self._recorded.ring()
 
+    async def _write_and_commit(self, scan_id: str, batch: _PendingBatch) -> Saved:
+        declaration = self._declarations.get(owner := outer_id(scan_id))
+        commit = await self._write(scan_id, batch)
+        try:
+            saved = await self._commit(commit)
+        finally:
+            if declaration:  # After a refusal it is written again, since a holder may have been drained or moved.
+                self._declaring.pop(owner, None)
+        if declaration and owner in self._declarations:
+            self._declarations[owner] = None
+        return saved
+
     async def _write(self, scan_id: str, batch: _PendingBatch) -> Commit:
         frames, batch.frames = batch.frames, []
         blobs = {blob_name(frame.slot, frame.digest): frame.blob for frame in frames}
@@ -157,29 +172,31 @@ class Saver:
             else:
                 sidecars.append(self._tasks.create_task(self._write_sidecar(scan_id, pack_records("angles", angles))))
         holders = await self._writer.write_two(scan_id, BlobBatch.of(blobs))
+        others = list[_Holders]()
         for sidecar in sidecars:
-            if failure := await sidecar:
-                raise Problem(failure.status, failure.code, failure.detail)
+            if isinstance(outcome := await sidecar, Problem):
+                raise Problem(outcome.status, outcome.code, outcome.detail)
+            others.append(outcome)
         records = {frame.slot: Record(frame.digest, holders, angle_deg=frame.angle_deg) for frame in reversed(frames)}
         for written in batch.on_written:
             written()
-        return Commit(scan_id, records, batch.size_bytes, tuple(entries[it] for it in holders if it in entries))
+        written_at = tuple(entries[it] for it in set(holders).union(*others) if it in entries)
+        return Commit(scan_id, records, batch.size_bytes, written_at, tuple(others))
 
-    def _declare_once(self, scan_id: str) -> list[asyncio.Task[Problem | None]]:
+    def _declare_once(self, scan_id: str) -> list[asyncio.Task[_Holders | Problem]]:
         if not (declaration := self._declarations.get(scan_id)):
             return []
-        if not (task := self._declaring.get(scan_id)) or (task.done() and task.result()):
+        if not (task := self._declaring.get(scan_id)) or (task.done() and isinstance(task.result(), Problem)):
             task = self._tasks.create_task(self._write_sidecar(scan_id, pack_declaration(declaration)))
             self._declaring[scan_id] = task
         return [task]
 
-    async def _write_sidecar(self, scan_id: str, sidecar: BlobBatch) -> Problem | None:
+    async def _write_sidecar(self, scan_id: str, sidecar: BlobBatch) -> _Holders | Problem:
         """A failure is returned, since nobody may be left to hear of it."""
         try:
-            await self._writer.write_two(scan_id, sidecar)
+            return await self._writer.write_two(scan_id, sidecar)
         except Problem as problem:
             return problem.with_traceback(None)
-        return None
 
 
 def _winners_over(offered: list[tuple[str, str, float | None]], records: dict[str, Record]) -> dict[str, Record]:

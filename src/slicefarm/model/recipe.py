@@ -193,6 +193,8 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
         recipe, sweep, row_range = given(self), later.sweep, later.row_range
         if not sweep and self.sweep and self.sweep.name not in given(later) and not later.row_range:
             sweep = self.sweep
+        if not row_range and self.row_range and (not sweep or sweep.row in range(*self.row_range)):
+            row_range = self.row_range  # A sweep of one of these rows keeps them for the re-run that ends it.
         if later.flats_from not in (None, self.flats_from):
             recipe = {
                 name: value for name, value in recipe.items() if name not in COUNTING["flats"] + COUNTING["darks"]
@@ -202,7 +204,7 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
         windows = {name: value for name, value in self.windows.items() if not (later.sweep and name == "volumes")}
         return Rerun(
             **merged(recipe | windows, given(later) | later.windows),
-            row_range=row_range if sweep else row_range or self.row_range,
+            row_range=row_range,
             sweep=sweep,
             incomplete=self.incomplete or later.incomplete,
             at_once=self.at_once or later.at_once,

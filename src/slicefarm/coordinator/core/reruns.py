@@ -82,6 +82,8 @@ def plan_rerun(
         if missing := _missing_in_windows(source, settings, lost, has_lender=bool(lender)):
             _require_lost_for_good(source, asked)
             settings = series_without(settings, missing)
+        elif source.length is None and (source.state == "stalled" or asked.at_once):
+            settings = replace(settings, volumes=settings.windowing.within(source.reach).count)
     elif missing:
         _require_lost_for_good(source, asked)
         if more := _blanks_brought_together(settings, missing, blanks):

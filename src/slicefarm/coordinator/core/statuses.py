@@ -12,6 +12,7 @@ from slicefarm.coordinator.core.publishing import why_put_off
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.events import Upkeep
 from slicefarm.coordinator.core.upkeep.losses import Losses
@@ -30,6 +31,8 @@ class Statuses:
 
     def of(self, scan: Stored, listing_frames: bool = True) -> ScanStatus:
         status = self._losses.shown_in(scan.status(listing_frames))
+        if isinstance(scan, Volume):
+            status = self._losses.shown_in_volume(status, scan)
         if scan.header.phase != "active" or not isinstance(scan, Queued):
             return self._with_archive_trouble(status, scan.id)
         if self._staffing.admitting and (lack := self._staffing.lack_of_workers(scan)):
@@ -38,6 +41,10 @@ class Statuses:
             return replace(status, warnings=[why_put_off(scan.put_off[min(rows)]), *status.warnings])
         if scan.blocked or (isinstance(scan, Series) and any(each.blocked for each in scan.open.values())):
             return replace(status, warnings=[BLOCKED, *status.warnings])
+        is_waiting = isinstance(scan, Series) and scan.awaits_frames and scan.volumes_left and not scan.volumes_due
+        if is_waiting and scan.source and scan.source.state == "stalled":
+            wait = f"It waits for frames of {scan.source.name!r}, which has stalled. Resume, finish or cancel that."
+            return replace(status, warnings=[wait, *status.warnings])
         return replace(status, time_left_s=self._admission.time_left_s(scan, self._staffing.moving_scans()))
 
     def stored(self, header: Header) -> ScanStatus | None:

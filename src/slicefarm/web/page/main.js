@@ -99,7 +99,7 @@ function route(reason = "") {
 
 function scanNamedBy(text) {
   try {
-    return decodeURIComponent(text).match(/^[^/.][^/]*\/[^/.][^/]*$/)?.[0];
+    return decodeURIComponent(text).match(/^(?<scan>[^/.][^/]*\/[^/.][^/]*)(\/volumes\/(?<volume>\d{1,9}|latest))?$/)?.groups;
   } catch {
     return undefined; // A stray percent sign.
   }

@@ -44,3 +44,6 @@ export function runs(indexes, most = 8) {
   const shown = found.slice(0, most).map(({ first, last }) => (first === last ? first : `${first}–${last}`));
   return [...shown, ...(found.length > most ? ["…"] : [])].join(", ");
 }
+
+/** From a part of the address. Null for anything else. */
+export const wholeNumber = (text) => (/^\d{1,9}$/.test(text) ? Number(text) : null);

@@ -3,7 +3,7 @@
 import { Problem, scanLink, scanPath } from "./api.js";
 import { setMessage, setText, syncList } from "./dom.js";
 import { Loop } from "./loop.js";
-import { column, counted, duration } from "./numbers.js";
+import { column, counted, duration, wholeNumber } from "./numbers.js";
 import { addFields, asChosen } from "./settings.js";
 
 const MOST_CENTERS = 1000;
@@ -81,10 +81,11 @@ export class Reruns {
     const isBereft = Boolean(status.rerun_of) && !status.saved_frames;
     const obstacle = isBereft ? "not possible, since its frames were deleted" : status.state === "acquiring" && "once every frame is saved";
     ui.sweepFields.disabled = ui.rerunFields.disabled = ui.rowButton.disabled = Boolean(obstacle);
-    const lacking = status.saved_frames < status.frames ? "without the missing frames" : "";
-    const hint = status.is_sweep ? "every row, as on show" : lacking;
+    const lacking = this.#lacksFrames ? "without the missing frames" : "";
+    const rows = this.#rowRange ? `rows ${this.#rowRange[0]} to ${this.#rowRange[1] - 1}` : "every row";
+    const hint = status.is_sweep ? `${rows}, as on show` : lacking;
     setText(ui.rerunHint, obstacle || hint);
-    setText(ui.sweepButton, `Sweep row ${this.#detectorRow}`);
+    setText(ui.sweepButton, `Sweep row ${this.#rowToSweep}${this.#watch.series?.volumes > 1 ? ` of volume ${this.#watch.volume}` : ""}`);
     setText(ui.rowButton, `Reconstruct row ${this.#detectorRow} from the saved frames`);
   }
 
@@ -92,9 +93,26 @@ export class Reruns {
     return this.#watch.source;
   }
 
+  /** A whole volume may be on show while its series has stopped short. */
+  get #lacksFrames() {
+    const { series, status } = this.#watch;
+    const { saved_frames, frames } = ["stalled", "cancelled", "failed"].includes(series?.state) ? series : status;
+    return saved_frames < frames;
+  }
+
+  /** Of a sweep, that of the re-run that was swept. */
+  get #rowRange() {
+    return this.#watch.recipe.origin?.asked.row_range;
+  }
+
+  /** A binned slice can begin before the range, and a sweep keeps only a range that has its row. */
+  get #rowToSweep() {
+    return Math.max(this.#detectorRow, this.#rowRange?.[0] ?? 0);
+  }
+
   get #detectorRow() {
     const { origin, settings } = this.#watch.recipe;
-    return origin?.asked.sweep?.row ?? (Math.floor((origin?.asked.row_range?.[0] ?? 0) / settings.bin) + this.#slice.row) * settings.bin;
+    return origin?.asked.sweep?.row ?? (Math.floor((this.#rowRange?.[0] ?? 0) / settings.bin) + this.#slice.row) * settings.bin;
   }
 
   #suggest(field, value) {
@@ -125,7 +143,7 @@ export class Reruns {
     return Infinity;
   }
 
-  #sweep() {
+  async #sweep() {
     const ui = this.#ui;
     const [middle, reach, step] = [ui.sweepMiddle, ui.sweepReach, ui.sweepStep].map((field) => field.valueAsNumber);
     const steps = Math.floor(column(reach / step));
@@ -134,25 +152,42 @@ export class Reruns {
     }
     const centers = Array.from({ length: 2 * steps + 1 }, (_, index) => column(middle + (index - steps) * step));
     const onDetector = centers.filter((center) => center >= 0 && center <= this.#watch.status.columns - 1);
-    const suffix = `-sweep-r${this.#detectorRow}-c${column(middle)}`;
-    const sweep = { row: this.#detectorRow, centers: onDetector };
-    return { name: () => this.#freeName(suffix), changes: { ...this.#slice.swept, center: undefined, sweep } };
+    const { series, volume } = this.#watch;
+    const suffix = `-sweep${series?.volumes > 1 ? `-v${volume}` : ""}-r${this.#rowToSweep}-c${column(middle)}`;
+    const sweep = { row: this.#rowToSweep, centers: onDetector };
+    const [name, changes] = [() => this.#freeName(suffix), { ...this.#slice.swept, center: undefined, sweep }];
+    if (!series) return { name, changes };
+    const own = await this.#watch.windows();
+    const { first_projection, volumes } = series.is_sweep ? await this.#windowsBeforeSweep() : own;
+    const address = `?first=${first_projection}${volumes ? `&volumes=${volumes}` : ""}`;
+    return { name, changes: { ...changes, first_projection: own.first_projection + volume * own.stride }, address };
+  }
+
+  /** A sweep knows only its one volume, so its address tells of the others. Failing that, they go back as far as the original's. */
+  async #windowsBeforeSweep() {
+    const [first, volumes] = ["first", "volumes"].map((key) => wholeNumber(this.#context.query.get(key)));
+    if (first !== null) return { first_projection: first, volumes };
+    const [{ first_projection, stride }, original] = await Promise.all([this.#watch.windows(), this.#watch.windows(this.#source)]);
+    const earlier = Math.max(0, Math.floor((first_projection - original.first_projection) / stride));
+    return { first_projection: first_projection - earlier * stride };
   }
 
   #oneRow() {
     const row = this.#detectorRow;
-    return { name: () => this.#freeName(`-row${row}`), changes: { ...this.#slice.swept, row_range: [row, row + 1] } };
+    const address = this.#watch.series ? `?volume=${this.#watch.volume}` : "";
+    return { name: () => this.#freeName(`-row${row}`), changes: { ...this.#slice.swept, row_range: [row, row + 1] }, address };
   }
 
-  #rerun() {
+  async #rerun() {
     const { rerunName, rerunCenter } = this.#ui;
     const name = rerunName.value.trim();
     if (!/^[^./\\][^/\\]*$/.test(name)) throw new RangeError("A name has no slash or backslash, and no dot at the start.");
     // Sent back, the centre on show would be rounded, and would lose any doubt about it.
     const center = this.#edited.has(rerunCenter) && rerunCenter.value ? rerunCenter.valueAsNumber : this.#slice.swept.center;
-    const changes = { ...this.#slice.swept, center, row_range: this.#watch.recipe.origin?.asked.row_range };
+    const changes = { ...this.#slice.swept, center, row_range: this.#rowRange };
     const bin = this.#changedSettings().bin ?? this.#watch.recipe.settings.bin;
     const address = `?row=${Math.floor(this.#detectorRow / bin) - Math.floor((changes.row_range?.[0] ?? 0) / bin)}`;
+    if (this.#watch.series?.is_sweep) Object.assign(changes, await this.#windowsBeforeSweep());
     return { name: this.#edited.has(rerunName) ? name : () => rerunName.value, changes, address };
   }
 
@@ -162,7 +197,7 @@ export class Reruns {
     setMessage(error, "");
     try {
       if (![...this.#ui.rerunSettings.querySelectorAll("input")].every((field) => field.reportValidity())) return;
-      const asked = request();
+      const asked = await request();
       location.hash = scanLink((await this.#start(asked)).name) + (asked.address ?? "");
     } catch (problem) {
       const { retry_after_s, waiting_may_help } = problem.extra ?? {};
@@ -175,11 +210,11 @@ export class Reruns {
 
   /** `name` is the user's own, or a function that suggests one. A suggestion that is taken gives way to the next. */
   async #start({ name, changes }) {
-    const { status } = this.#watch;
+    const { series, status } = this.#watch;
     const body = {
       ...changes,
       ...this.#changedSettings(),
-      incomplete: status.incomplete || status.saved_frames < status.frames,
+      incomplete: (series ?? status).incomplete || this.#lacksFrames,
     };
     for (let tries = 1; ; tries++) {
       const chosen = name.call ? name() : name;

@@ -4,7 +4,7 @@ import { scanLink } from "./api.js";
 import { Contrast } from "./contrast.js";
 import { Cuts } from "./cuts.js";
 import { fromTemplate, setText, showFacts, showNotes, showNotice } from "./dom.js";
-import { column, count, counted, moment, runs, significant } from "./numbers.js";
+import { column, count, counted, moment, runs, significant, wholeNumber } from "./numbers.js";
 import { showProgress } from "./progress.js";
 import { showReport } from "./report.js";
 import { Reruns } from "./reruns.js";
@@ -14,11 +14,11 @@ import { SlicePanel } from "./slice-panel.js";
 import { TimeSlider } from "./time-slider.js";
 import { Watch } from "./watch.js";
 
-const GONE = { 403: "This scan belongs to another group", 404: "No such scan", 410: "This scan was deleted" };
+const GONE = { 403: "This scan belongs to another group", 404: "No such scan", 410: "This scan was deleted", no_volume: "This series has no volume" };
 
-export function showScan(context, scan) {
+export function showScan(context, { scan, volume }) {
   const { api, main, signal, query } = context;
-  const watch = new Watch(api, scan, signal, /^\d{1,9}$/.test(query.get("volume")) ? Number(query.get("volume")) : null);
+  const watch = new Watch(api, scan, signal, wholeNumber(volume ?? query.get("volume")));
   let panels = new AbortController();
   let built = null;
   let goneCode = null;
@@ -38,7 +38,7 @@ export function showScan(context, scan) {
     if (problem.code === goneCode) return;
     panels.abort();
     [built, goneCode] = [null, problem.code];
-    showNotice(main, GONE[problem.status] ?? "This scan cannot be shown", problem.message);
+    showNotice(main, GONE[problem.status ?? problem.code] ?? "This scan cannot be shown", problem.message);
   });
 }
 
@@ -55,12 +55,15 @@ function build(watch, context, earlier) {
   if (watch.series?.volumes > 1) panels.push(new TimeSlider(ui, watch, slice));
   else ui.time.remove();
   if (watch.series) setText(ui.slicesCaption, "Final");
+  if (watch.series?.volumes > 1) setText(ui.reportTitle, "What the frames of volume 0 show");
   offerLink(ui, watch);
 
   const { rerun_of, is_sweep } = watch.status;
   if (rerun_of) {
     ui.originLine.hidden = false;
-    setText(ui.originKind, is_sweep ? `row ${watch.recipe.origin.asked.sweep.row} of` : "re-run of");
+    const { sweep, first_projection } = watch.recipe.origin.asked;
+    const from = first_projection == null ? "" : `, from projection ${count(first_projection)},`;
+    setText(ui.originKind, is_sweep ? `row ${sweep.row}${from} of` : "re-run of");
     setText(ui.origin, rerun_of);
     ui.origin.href = scanLink(rerun_of);
   }
@@ -77,7 +80,8 @@ function build(watch, context, earlier) {
     showProgress(ui, status);
     ui.cancel.hidden = ["complete", "cancelled", "failed"].includes(status.state);
     const warnings = status.warnings.filter((warning) => !watch.report.findings.some(({ detail }) => detail === warning));
-    const notes = [!ui.cancel.hidden && failure, stateNote(status), ...warnings].filter(Boolean);
+    const ofVolume = watch.status.warnings.filter((warning) => !status.warnings.includes(warning)).map((warning) => `Volume ${volume}: ${warning}`);
+    const notes = [!ui.cancel.hidden && failure, stateNote(status), ...warnings, ...ofVolume].filter(Boolean);
     showNotes(ui.notes, notes.map((note) => [note, "warn"]));
     showReport(ui, watch.report);
     showFacts(ui.facts, facts(status, recipe, volume));

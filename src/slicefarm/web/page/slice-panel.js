@@ -23,6 +23,7 @@ export class SlicePanel extends EventTarget {
   #ui;
   #watch;
   #contrast;
+  #query;
   #loop;
   #sweep;
   #shown = null;
@@ -38,6 +39,7 @@ export class SlicePanel extends EventTarget {
     this.#ui = ui;
     this.#watch = watch;
     this.#contrast = contrast;
+    this.#query = new URLSearchParams(query);
     const sweep = watch.recipe.origin?.asked.sweep;
     if (sweep?.setting) this.#sweep = { name: sweep.setting, label: sentence(sweep.setting), values: sweep.values };
     else if (sweep) this.#sweep = { name: "center", label: "Centre", values: sweep.centers.map(column) };
@@ -85,7 +87,10 @@ export class SlicePanel extends EventTarget {
   keepAddress() {
     clearTimeout(this.#addressTimer); // Browsers limit how often the address may change.
     const { scan, chosen } = this.#watch;
-    const [before, address] = [location.hash, `${scanLink(scan)}?row=${this.row}${chosen === null ? "" : `&volume=${chosen}`}`];
+    this.#query.set("row", this.row);
+    this.#query.delete("volume");
+    if (chosen !== null) this.#query.set("volume", chosen);
+    const [before, address] = [location.hash, `${scanLink(scan)}?${this.#query}`];
     this.#addressTimer = setTimeout(() => {
       if (location.hash === before) history.replaceState(null, "", address); // A view hears late that it was left.
     }, SETTLE_MS);

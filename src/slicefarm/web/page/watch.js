@@ -6,6 +6,7 @@
 
 import { PICTURE_ANSWER_MS, scanPath } from "./api.js";
 import { Loop } from "./loop.js";
+import { counted } from "./numbers.js";
 import { isRunning } from "./progress.js";
 
 const RUNNING_REFRESH_MS = 500;
@@ -93,7 +94,9 @@ export class Watch extends EventTarget {
     const saved = this.projectionsSaved;
     try {
       const picture = await this.#picture("previews", row, size);
-      this.#isBehind = saved - picture.projections > Math.max(BEHIND_FRAMES, BEHIND_S * this.recipe.settings.fps);
+      // A sketch takes only so many projections. That shows no lag if there could be no sum: its `assumed` then names a stand-in too.
+      const cannotBeSummed = picture.assumed.length > 1 || (picture.assumed.length > 0 && this.recipe.settings.measured_angles);
+      this.#isBehind = !cannotBeSummed && saved - picture.projections > Math.max(BEHIND_FRAMES, BEHIND_S * this.recipe.settings.fps);
       if (!picture.side || picture.side === this.side) return picture;
       this.#previewSide = picture.side;
       this.#loop.nudge();
@@ -159,6 +162,12 @@ export class Watch extends EventTarget {
     return { values, width: x[1] - x[0], height: y[1] - y[0], x, y };
   }
 
+  /** Where the volumes of this series, or of another, begin. */
+  async windows(scan = this.scan) {
+    const { first_projection = 0, stride, volumes } = (await this.#api.ask(`${scanPath(scan)}/recipe`, this.#signal)).settings;
+    return { first_projection, stride, volumes };
+  }
+
   link(expires_s) {
     return this.#api.change("POST", `${this.#path(this.volume)}/links`, this.#signal, { expires_s });
   }
@@ -189,7 +198,13 @@ export class Watch extends EventTarget {
     try {
       status = await this.#ask("");
       const series = status.volumes == null ? null : status;
-      const volume = series && Math.max(0, Math.min(this.chosen ?? series.latest_volume ?? 0, series.volumes - 1));
+      if (series?.volumes === 0) {
+        const message = `${this.scan} ended after ${counted(series.projections, "projection")}, before its first window was full. To use them, re-run it with a shorter --window.`;
+        this.dispatchEvent(new CustomEvent("gone", { detail: { code: "no_volume", message: [message, ...series.warnings].join(" ") } }));
+        return RESTING_REFRESH_MS;
+      }
+      if (series && this.chosen >= series.volumes) this.chosen = series.volumes - 1;
+      const volume = series && (this.chosen ?? series.latest_volume ?? 0);
       const stage = `${status.state} ${status.center}`;
       const reportFor = isRunning(status) ? Math.floor(performance.now() / REPORT_MS) : stage;
       if (series) status = await this.#ask("", volume);

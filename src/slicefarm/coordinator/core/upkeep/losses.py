@@ -6,7 +6,8 @@ the ledger. It is *unreachable* if one of them is silent, which each leader find
 
 import itertools
 import logging
-from collections.abc import Collection, Mapping
+from array import array
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -20,6 +21,7 @@ from slicefarm.model.api import Absent, ClusterStatus, ScanStatus
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import MANIFEST_SLOT, Header
 from slicefarm.model.segments import outer_name
+from slicefarm.model.series import counted_within
 
 _SLOTS_NAMED, _SCANS_NAMED = 10, 100
 
@@ -31,6 +33,8 @@ class Losses:
         self.unreachable: dict[str, Absent] = {}
         """Both are by the scan's name."""
         self._lost_slots: dict[str, Collection[str]] = {}
+        self._segment_slices: dict[str, tuple[Sequence[int], Sequence[int]]] = {}
+        """The numbers of a segment's lost slices, and of its unreachable ones."""
 
     @property
     def recomputing(self) -> int:
@@ -56,6 +60,8 @@ class Losses:
         elif lost:
             self._lost_slots[scan.name] = lost
         self._record(scan.name, now_lost, others)
+        if isinstance(scan, Segment) and scan.name in self:
+            self._segment_slices[scan.name] = _slice_numbers(lost), _slice_numbers(set(unreachable) - lost)
 
     def unreadable(self, name: str, for_good: bool, slot: str, note: str, but: Collection[str] = ()) -> None:
         """Its manifest is missing, or the whole archive is, so only the slots in `but` can be read. Hold its entry."""
@@ -79,6 +85,7 @@ class Losses:
         self.unreadable(name, for_good, MANIFEST_SLOT, note, readable)
 
     def _record(self, name: str, now_lost: Absent | None, unreachable: Absent | None) -> None:
+        self._segment_slices.pop(name, None)
         if now_lost != self.lost.get(name):
             self._catalog.record_loss(name, now_lost)
             if now_lost:
@@ -97,6 +104,7 @@ class Losses:
         """The scan is deleted."""
         self.unreachable.pop(name, None)
         self._lost_slots.pop(name, None)
+        self._segment_slices.pop(name, None)
         if name in self.lost:
             self._catalog.record_loss(name, None)
 
@@ -170,10 +178,22 @@ class Losses:
 
     def shown_in(self, status: ScanStatus) -> ScanStatus:
         lost, unreachable = (_of(status, absent) for absent in (self.lost, self.unreachable))
-        if not (lost or unreachable):
-            return status
-        alarms = ([_loss_warning(lost)] if lost else []) + ([_reach_warning(unreachable)] if unreachable else [])
-        return replace(status, lost=lost, unreachable=unreachable, warnings=alarms + status.warnings)
+        return _telling(status, lost, unreachable)
+
+    def shown_in_volume(self, status: ScanStatus, volume: Volume) -> ScanStatus:
+        """Its share of the slices that its segment lacks, by their rows."""
+        name, first = volume.home_name, volume.placing.first_slice
+
+        def share(absent: Absent | None, numbers: Sequence[int]) -> Absent | None:
+            if not (absent and volume.home):
+                return None
+            rows = counted_within(numbers or _slice_numbers(absent.some), range(first, first + status.rows))
+            if absent.slices >= len(volume.home.records):
+                rows = tuple(each.row for each in volume.publications)
+            return _absent([f"slices/{row}" for row in rows], absent.note)
+
+        lost, unreachable = self._segment_slices.get(name, ((), ()))
+        return _telling(status, share(self.lost.get(name), lost), share(self.unreachable.get(name), unreachable))
 
     def shown_in_rerun(self, status: ScanStatus, sources: Mapping[str, Header]) -> ScanStatus:
         """A re-run has no frames of its own, so it must not vouch for those that other scans no longer have."""
@@ -185,6 +205,17 @@ class Losses:
                 lacking = f"Its {what} are those of {name!r}, and some of that scan's frames are lost or unreachable."
                 status = replace(status, warnings=[*status.warnings, lacking])
         return status
+
+
+def _telling(status: ScanStatus, lost: Absent | None, unreachable: Absent | None) -> ScanStatus:
+    if not (lost or unreachable):
+        return status
+    alarms = ([_loss_warning(lost)] if lost else []) + ([_reach_warning(unreachable)] if unreachable else [])
+    return replace(status, lost=lost, unreachable=unreachable, warnings=alarms + status.warnings)
+
+
+def _slice_numbers(slots: Iterable[str]) -> Sequence[int]:
+    return array("Q", sorted(int(slot.partition("/")[2]) for slot in slots if slot.startswith("slices/")))
 
 
 def _of(status: ScanStatus, absent: Mapping[str, Absent]) -> Absent | None:

@@ -56,17 +56,6 @@ OPEN_BUGS = {
         Plain("test_spoilt_scans.py::test_the_tilt_of_a_wide_sample_with_pores_near_the_noise_is_a_finding"),
         Plain("test_spoilt_scans.py::test_wrong_angles_are_a_finding_behind_a_wide_dense_sample"),
     ],
-    "The page can mislead about a series": [
-        Plain("test_page.py::test_a_volumes_warning_is_shown"),
-        Plain("test_page.py::test_the_rerun_that_is_advised_for_a_stalled_series_awaits_no_more_frames"),
-        Plain("test_page.py::test_a_volume_that_is_out_of_reach_says_so_in_the_status_that_colours_its_rows"),
-        Plain("test_page.py::test_a_sweep_is_of_the_volume_on_show"),
-        Plain("test_page.py::test_a_long_narrow_scan_without_a_centre_gets_cuts_while_it_runs"),
-        Plain("test_page.py::test_a_series_that_ended_before_its_first_volume_has_a_page"),
-        Plain("test_page.py::test_a_rerun_from_a_sweep_keeps_the_rows_of_the_rerun_that_was_swept"),
-        Plain("test_page.py::test_an_address_beyond_the_last_volume_gives_the_number_of_the_one_on_show"),
-        Plain("test_page.py::test_a_volumes_own_name_opens_it"),
-    ],
     "An upgrade can fail a scan": [
         Plain("test_operating.py::test_an_upgrade_fails_no_scan_that_is_half_published"),
     ],

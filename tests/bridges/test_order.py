@@ -180,3 +180,31 @@ def test_rounded_stamps_excuse_no_ignored_trigger():
         stamps_s = [round((index + (index >= ignored)) * 0.011057, 3) for index in range(-1, 240)]
         beamline.scan(steps_s=[after - before for before, after in itertools.pairwise(stamps_s)])
         assert beamline.stop() == {0: projections(*range(ignored, 240))}
+
+
+def rippled(ripple, cycle, ignored=(), late=0.02):
+    """The speed swings by the share `ripple`, once in `cycle` triggers."""
+    beamline, draw = Beamline("None", "None", variables=FLY | {"NumAngles": 360}), random.Random(0)
+    triggers = [index + sum(index >= each for each in ignored) for index in range(-1, 360)]
+    times = [
+        it + ripple * cycle / math.tau * math.sin(math.tau * it / cycle) + draw.uniform(0, late) for it in triggers
+    ]
+    beamline.scan(steps_s=[(after - before) / 100 for before, after in itertools.pairwise(times)])
+    return beamline
+
+
+@pytest.mark.parametrize(("ripple", "cycle"), [(0.03, 400), (0.03, 150), (0.05, 200)])
+def test_a_stage_that_gains_speed_does_not_make_up_for_an_ignored_trigger(ripple, cycle):
+    assert rippled(ripple, cycle).stop() == {0: []}
+    for first in range(23, 350, 10):
+        for ignored in [first], [first, first + 3]:
+            assert rippled(ripple, cycle, ignored).stop() == {0: projections(*range(first, 360))}
+
+
+def late_for_a_while(gain):
+    return fly([min(max(1 - (index - 60) * gain, 0), 1) * (index >= 40) for index in range(100)])
+
+
+@pytest.mark.parametrize("gain", [0.3, 0.9])
+def test_stamps_that_stay_late_for_a_while_before_they_catch_up_cost_no_frame(gain):
+    assert late_for_a_while(gain).stop() == {0: []}

@@ -90,3 +90,18 @@ def test_a_new_step_under_an_mcs_counts_only_if_it_is_whole_steps_of_the_motor(
         bridge.exits(0)
         bridge.name(scan)
         farm.check(scan)
+
+
+@pytest.mark.parametrize("is_in_reach", [True, False])
+def test_a_run_that_is_under_way_at_the_start_is_lost_only_if_the_camera_is_out_of_reach(
+    farm, bridges, start_camera, is_in_reach
+):
+    camera = start_camera(NumAngles=12, RotationStart=START_DEG, RotationStep=15.0, StartScan="Acquire")
+    flags = "--center", CENTER, "--flats", 2, "--darks", 2, "--flat-mode", "start", "--dark-mode", "start"
+    channel = camera.CHANNEL if is_in_reach else "absent:image"
+    bridge = bridges.start(farm, "pva", channel, "--tomoscan", "tomo:", *flags, environment=camera.environment)
+    bridge.says("Connected to" if is_in_reach else "Waiting for")
+    time.sleep(1)
+    camera.set(StartScan="Done")
+    bridge.stops(0 if is_in_reach else 3)
+    assert ("never came" in bridge.log) != is_in_reach

@@ -248,3 +248,9 @@ def test_a_scan_may_borrow_only_if_nothing_can_have_been_missed_since_the_last(b
     elif between != "nothing":
         detector.series("f", None, goniometer={}, lost={0} if "without" in between else ())
     assert detector.take("pp").assembly.scans[-1].unseen_after == (between != "nothing")
+
+
+def test_closing_flats_are_compared_with_no_count_that_was_not_given():
+    (detector := Detector("fpf")).assembly.chosen = {"window": 4}
+    texts = [remark.text for remark in detector.take("ff pppppppp ff").assembly.remarks]
+    assert "only its leading flats" in str(texts) and "--flats is" not in str(texts)

@@ -248,7 +248,7 @@ class Sorter:
                 if first_slot is None and scan:
                     scan.uncounted.remove(kind)
                     part.first_slot = self._assembly.expect(kind, len(part.ids))
-                elif len(part.ids) != (count := self._given.counts.get(kind)):
+                elif (count := self._given.counts.get(kind)) not in (None, len(part.ids)):
                     text = f"Series {part.series_id} has {len(part.ids)} {kind}, but --{kind} is {count}."
                     self._assembly.remark(text)
                 return

@@ -8,6 +8,7 @@ import math
 import time
 from collections import deque
 from collections.abc import Callable
+from dataclasses import replace
 from typing import Any
 
 from p4p.client.raw import Context, Disconnected
@@ -32,6 +33,8 @@ _QUEUED_UPDATES = 1024
 _LOOK_UP_S = 0.05
 _ANSWER_S, _LAST_ANSWER_S = 5.0, 1.0
 _SEARCH_EVERY_S = 1.0
+_AT_ONCE_S = 2.0
+"""A channel that answers its first search so soon was not out of reach."""
 
 
 class _Search:
@@ -83,6 +86,8 @@ class Monitor:
         self._latest: tuple[int, float | None] | None = None
         self._unreached_since = Plan()
         """tomoscan's state when the connection was last there."""
+        self._first_search = -math.inf, Plan()
+        """Its time, and tomoscan's state then."""
         self._arrived = asyncio.Event()
         intake.recall(type(None))
 
@@ -97,6 +102,7 @@ class Monitor:
             self._tomoscan.subscribe(context, stack, wake)
             log.info("Waiting for %s.", ", ".join([*self._timeline.unheard, self._channel]))
             await self._hear_until(lambda: not self._timeline.unheard or self._intake.stopping.is_set(), _ANSWER_S)
+            self._first_search = time.monotonic(), self._timeline.now()
             request = f"record[queueSize={_QUEUED_UPDATES}]field()"
             while not self._intake.stopping.is_set():
                 with open_context() as own, own.monitor(self._channel, wake, request) as images:
@@ -197,6 +203,9 @@ class Monitor:
         is_first, self._is_first = self._is_first, False
         if not self._is_connected:
             log.info("Connected to %s.", self._channel)
+        searched_s, then = self._first_search
+        if is_first and time.monotonic() < searched_s + _AT_ONCE_S:  # No break hid the run that was under way.
+            self._unreached_since = replace(then if then.has_runs else self._timeline.now(), is_idle=True)
         self._note_unreached()
         self._is_connected = True
         try:

@@ -22,6 +22,8 @@ _ROUNDED_S = 0.001
 """Stamps may be rounded to this, and then show no jitter although their period is a little off."""
 _GAIN = 0.02
 """Frames that catch up do so by at least this much each."""
+_SPURT = 0.5
+"""In periods. No drift of the stage makes eight frames gain so much on the eight before them."""
 _INTERVALS, _MOST_INTERVALS = 8, 64
 """How many show the period."""
 _STEEPEST = 1.6
@@ -78,7 +80,7 @@ class Pace:
     def _judge(self, tick: Tick, is_counted: bool = False) -> None:
         self.unproved.append(tick)
         period_s = statistics.median_low(self._intervals_s)
-        if period_s <= 0 or not self._lags(period_s):
+        if period_s <= 0 or not (self._lags(period_s) or self._has_only_drifted(period_s)):
             if len(self.unproved) == 1 and not is_counted:  # Frames that catch up say nothing of the period.
                 self._intervals_s.extend(_intervals_s([self._proved[-1], tick]))
             self._proved.extend(self.unproved)
@@ -95,7 +97,24 @@ class Pace:
                 self._judge(self.unproved.pop())
             elif len(self.unproved) > _MOST_INTERVALS:
                 (mean_s,) = _intervals_s([self.unproved[-1 - _MOST_INTERVALS], tick])
-                self.is_broken = mean_s > (1 - _GAIN) * period_s and not self._excuse()
+                is_catching_up = mean_s <= (1 - _GAIN) * period_s and not self._has_only_drifted(period_s)
+                self.is_broken = not is_catching_up and not self._excuse()
+
+    def _has_only_drifted(self, period_s: float) -> bool:
+        """Whether the beat went smoothly on after a jump, so that whatever the frames have gained is the stage's.
+
+        An IOC that begins to catch up shortens the intervals all at once.
+        """
+        last, ticks = self._proved[-1], self.unproved[: _MOST_INTERVALS + 1]
+        if _lag(last, ticks[0], period_s) < _CAUGHT_UP or ticks[0].position - last.position > _INTERVALS:
+            return False
+        before = [each / period_s for each in self._intervals_s if abs(each / period_s - 1) < _STEEPEST - 1]
+        beat_s = statistics.fmean(before[-_INTERVALS:]) * period_s
+        if _lag(last, ticks[0], beat_s) < _LAG or self._jitter(period_s) >= _JITTER:
+            return False
+        beats = before + [each / period_s for each in _intervals_s(ticks) if each < _STEEPEST * period_s]
+        windows = ((beats[:at][-_INTERVALS:], beats[at:][:_INTERVALS]) for at in range(len(before), len(beats)))
+        return all(len(new) * statistics.fmean(old) - sum(new) < _SPURT for old, new in windows)
 
     def _excuse(self) -> bool:
         """Proves the frames that lag, if no ignored trigger explains how they do."""
@@ -131,7 +150,7 @@ class Pace:
         if self._lag(period_s) < _LAG / 4 and len(self.unproved) == 1:
             return False
         beats = [each / period_s for each in self._intervals_s]
-        jitter = sorted(abs(each - max(round(each), 1)) for each in beats)[len(beats) * 2 // 3]
+        jitter = self._jitter(period_s)
         # Over many frames, a small error in the period would hide the lag. So those that wait refine it.
         every = [*beats, *(each / period_s for each in _intervals_s(self.unproved[-_MOST_INTERVALS:]))]
         rounding = min(self._rounding_s() / period_s, _JITTER)
@@ -141,6 +160,10 @@ class Pace:
         least = _LAG if len(self.unproved) == 1 else _CAUGHT_UP
         drift = max(jitter / math.sqrt(len(beats)), rounding / len(beats))
         return jitter < _JITTER and self._lag(period_s) >= least + lost * drift
+
+    def _jitter(self, period_s: float) -> float:
+        beats = [each / period_s for each in self._intervals_s]
+        return sorted(abs(each - max(round(each), 1)) for each in beats)[len(beats) * 2 // 3]
 
     def _lag(self, period_s: float) -> float:
         return max(_lag(tick, self.unproved[-1], period_s) for tick in self._proved)

@@ -20,6 +20,7 @@ OPEN_BUGS = {
         Plain("test_detectors.py::test_a_frame_that_has_waited_for_two_seconds_outlasts_a_power_cut"),
         Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),
         Plain("test_detectors.py::test_flats_of_another_exposure_are_not_used_unscaled"),
+        Plain("test_detectors.py::test_stamps_that_catch_up_slowly_are_not_taken_for_an_ignored_trigger"),
     ],
     "Two senders can mix one scan": [
         *shared(

@@ -5,6 +5,7 @@ import asyncio
 from slicefarm.bridges.spool import open_spool
 from slicefarm.net.loops import run_together
 from tests.bridges.beamline import Beamline
+from tests.bridges.test_order import late_for_a_while
 from tests.bridges.test_spool import FRAME
 from tests.known_issues.expecting import open_bug, the_bug
 
@@ -34,3 +35,10 @@ def test_flats_of_another_exposure_are_not_used_unscaled():
     assert beamline.stop() == {0: []}
     with the_bug():
         assert "not scaled" not in " ".join(beamline.assembly.scans[0].notes)
+
+
+@open_bug
+def test_stamps_that_catch_up_slowly_are_not_taken_for_an_ignored_trigger():
+    lacking = late_for_a_while(0.1).stop()[0]
+    with the_bug():
+        assert not lacking

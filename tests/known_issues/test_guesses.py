@@ -9,7 +9,7 @@ import tifffile
 from slicefarm.export import overlaps
 from slicefarm.model.errors import Problem
 from tests.bridges.beamline import Beamline
-from tests.bridges.test_order import fly
+from tests.bridges.test_order import fly, rippled
 from tests.engine.test_bad_frames import scan
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.sources.scan_files import PROJECTIONS, Read, dxchange
@@ -57,8 +57,12 @@ def with_scattered_stamps():
     return fly(np.random.default_rng(0).uniform(0, 0.5, 100), ignored=[50])
 
 
+def with_a_strong_quick_ripple():
+    return rippled(0.1, 40, ignored=[50], late=0.2)
+
+
 @open_bug
-@pytest.mark.parametrize("flown", [without_tomoscan, with_scattered_stamps])
+@pytest.mark.parametrize("flown", [without_tomoscan, with_scattered_stamps, with_a_strong_quick_ripple])
 def test_no_frame_takes_the_angle_of_a_trigger_that_the_camera_ignored(flown):
     (beamline := flown()).stop()
     slots = {index for scan in beamline.assembly.scans for kind, index, _ in scan.unsaved() if kind == "projections"}

@@ -1,43 +1,58 @@
 # The bugs of 0.9.0
 
-This is the state of every bug that is known in a298c45c.
+This is the state of every bug that is known in a298c45c, or was found in its fixes. [The known issues](../docs/known-issues.md) have the open ones.
 
 ## What the fixes cost
 
-[The quarter scan](../docs/performance.md#a-quarter-scan-on-one-machine) ran three times in turn with a298c45c, on 32 virtual cores. Every slice was right. The runs differ more than the versions do.
+[The quarter scan](../docs/performance.md#a-quarter-scan-on-one-machine) ran three times in turn with a298c45c, on 32 virtual cores. Every slice was right.
 
-| | Tail, s | The nodes' core-seconds |
+| Commit | Tail, s | The nodes' core-seconds |
 |---|---|---|
-| a298c45c | 7.75, 3.01, 2.16 | 264, 200, 174 |
-| 12033b91 | 4.23, 2.16, 3.36 | 210, 179, 208 |
+| a298c45c | 6.61, 3.18, 2.26 | 245, 186, 171 |
+| d53b558f | 3.64, 2.64, 2.01 | 199, 183, 172 |
+
+The runs differ by more than the versions do.
 
 A followed scan's tail rose from about 1 s to between 4.0 and 6.6 s, which was not timed in turn. Each entry has its other costs.
 
 ## New bugs
 
-Models found these while testing a298c45c from outside. Their records of requests under faults showed no lost frame and no wrong slice.
+Models found these while testing from outside. Their records of requests under faults showed no lost frame and no wrong slice, and nearly all finds came from reading the code.
+**Every group of fixes that was tested had bugs of its own.** The worst was a trial's deletion that spread to real stores. The fixes of those last finds have not been tested from outside in their turn.
+
+The [further entries](#further-entries) tell of those that are fixed. These are not:
 
 | Bug | State |
 |---|---|
-| `restore_revives_revoked_token`: if a member had no vote at the backup, the others serve before `accept-loss`. A revoked token then deleted a scan | Open |
-| `restore_shuts_out_rejoined_stores`: stores that rejoined after the backup stay out, and their frames are called lost | Open |
-| `restore_hides_missed_events`: events' numbers are used again | Open |
-| `five_members_stop_with_one_down`, if two others restart | Open |
-| A spool of 0.7.0 drops borrowed darks | [Fixed](bug-old-spool-drops-previous-darks.md) |
-| A cancelled `put_frame` still reads its pixels | [Fixed](bug-cancelled-frame-is-still-read.md) |
+| A volume of a re-run loses its measured angles and skipped frames once the original is deleted | Not tried. It needs a new stored format |
+| `rebuild` leaves out a frame if another store had answered 503 for other pixels in its place | Fixed only where one store saw both |
+| Five ledger members wait for all of three that were down at once | Fixed only for restarts in turn |
+| A new leader forgets which scans overran their forecasts | Fixed only for a surplus of frames |
+
+## Changed checks
+
+A model that wrote none of them read every change to the checks of a298c45c, up to 3c81c31e. Four were weaker, and its stricter forms have replaced them. One had hidden a real bug: a scan's declaration could rest on a drained store.
+It has two doubts left. The checker permits a declaration but does not require one, and the open bugs' shared scripts do not fail the run when they pass.
+It has not read the later changes: five tests of the page, and those of roles and of the OpenAPI document.
 
 ## Leads
 
 These come from reading, or were seen once.
 
+- Cancelling a restored scan before `rebuild` may drop its frames from after the backup. Audits repeat while a rack is full.
+- Shuffled or interlaced angles passed with no finding in 12 of 16 wide scans of one row.
+- `--select` with one step's angles gives a turned slice if the stage turned on, and a series that goes back and forth gives wrong volumes.
 - Direct writes do not fall back on `EINVAL`, as on a disk with 8 kB sectors.
 - During a change of the secret, the leader believes the key for links that a standby names.
-- `--select` does not look for gaps in the frames' ids. A ledger member's move needs a leader that has its old entry.
-- One scan that cannot be loaded may hold up the events. A leader that dies while `rebuild` has halted scans may leave them stalled. `rebuild` does not notice an unmounted second tree.
+- A ledger member's move needs a leader that has its old entry. A stale declaration may impose an old end on a series.
+- With one worker silent, a series' tasks failed 530 times with no verdict.
+- `rerun --incomplete` waits on a stalled series that lacks only its last frame.
+- Viewers keep being sent to a store whose viewing process is paused. tensorstore does not follow a link's redirects.
+- A takeover with 60 queued re-runs took 6.6 s on loaded cores, where 5 are promised.
 
 ## The known bugs
 
-Each linked entry names its tests. Each script that is not fixed is an expected failure in `tests/known_issues/table.py`. A and P are rows of the lists of admitted faults and of the page's.
+Each linked entry names its tests. A and P are rows of the lists of admitted faults and of the page's.
 
 | Kind | Bug | State | Entry |
 |---|---|---|---|
@@ -54,21 +69,21 @@ Each linked entry names its tests. Each script that is not fixed is an expected 
 | Keep, first | `suspected/rebuild_misses_a_just_ended_series` | fixed | [backup-at-a-series-end](bug-backup-at-a-series-end.md) |
 | Keep, first | `outside/second_copies_go_to_bare_mount_point` | fixed | [second-copies-on-a-bare-mount-point](bug-second-copies-on-a-bare-mount-point.md) |
 | Keep, first | `copies/drained_rack_costs_third_copies` | fixed | [drained-rack-costs-third-copies](bug-drained-rack-costs-third-copies.md) |
-| Keep | `suspected/lost_ledger_drops_unfinished_scans` | not reached |  |
+| Keep | `suspected/lost_ledger_drops_unfinished_scans` | fixed | [lost-ledger-strands-unfinished-scans](bug-lost-ledger-strands-unfinished-scans.md) |
 | Keep | `recovery/rebuild_gives_up_on_a_slow_scan` | fixed | [rebuild-invents-volumes](bug-rebuild-invents-volumes.md) |
-| Keep | `suspected/ledger_snapshot_serves_the_past` | not reached |  |
+| Keep | `suspected/ledger_snapshot_serves_the_past` | its script passes, but A19 is only partly fixed | [snapshot-serves-the-past](bug-snapshot-serves-the-past.md) |
 | Keep | `copies/missing_copy_waits_for_grace` | fixed | [missing-copy-waits-for-grace](bug-missing-copy-waits-for-grace.md) |
 | Keep | `history/running_series_lacks_third_copies` | fixed | [running-series-lacks-third-copies](bug-running-series-lacks-third-copies.md) |
-| Keep | `outside/failed_mend_waits_for_next_scrub` | fixed, with only its script for a test | [second-copies-on-a-bare-mount-point](bug-second-copies-on-a-bare-mount-point.md) |
-| Keep | A5, of the kind: Missing copies wait: for another holder's grace, behind a group's small scans, on busy stores, or for the next scrub | fixed | |
-| Keep | A10, of the kind: Missing copies wait: for another holder's grace, behind a group's small scans, on busy stores, or for the next scrub | partly fixed | |
+| Keep | `outside/failed_mend_waits_for_next_scrub` | fixed | [second-copies-on-a-bare-mount-point](bug-second-copies-on-a-bare-mount-point.md) |
+| Keep | A5, of the kind: Missing copies wait: for another holder's grace, behind a group's small scans, on busy stores, or for the next scrub | fixed |  |
+| Keep | A10, of the kind: Missing copies wait: for another holder's grace, behind a group's small scans, on busy stores, or for the next scrub | partly fixed |  |
 | Keep | `series/running_series_leaves_the_stores` | fixed | [running-series-leaves-the-stores](bug-running-series-leaves-the-stores.md) |
-| Keep | `outside/rotten_slices_never_recomputed` | not reached |  |
-| Keep | `suspected/upgrade_leaves_lost_slices_lost` | not reached |  |
-| Keep | A7, of the kind: Archiving may leave both copies on one plain disk. A folder may get new data before its format's mark | partly fixed | |
-| Keep | A11, of the kind: Archiving may leave both copies on one plain disk. A folder may get new data before its format's mark | not reached | |
+| Keep | `outside/rotten_slices_never_recomputed` | fixed | [rotten-slices-never-recomputed](bug-rotten-slices-never-recomputed.md) |
+| Keep | `suspected/upgrade_leaves_lost_slices_lost` | fixed | [lost-slice-of-0.8-stays-lost](bug-lost-slice-of-0.8-stays-lost.md) |
+| Keep | A7, of the kind: Archiving may leave both copies on one plain disk. A folder may get new data before its format's mark | partly fixed |  |
+| Keep | A11, of the kind: Archiving may leave both copies on one plain disk. A folder may get new data before its format's mark | fixed |  |
 | Compute, first | `sectors/late_frame_hides_skipped_blanks` | fixed | [late-frame-hides-skipped-blanks](bug-late-frame-hides-skipped-blanks.md) |
-| Compute, first | `suspected/damaged_scratch_gives_wrong_slices` | not reached |  |
+| Compute, first | `suspected/damaged_scratch_gives_wrong_slices` | fixed | [damaged-scratch](bug-damaged-scratch.md) |
 | Compute, first | `inputs/sound_degrees_read_as_radians` | fixed | [sound-degrees-read-as-radians](bug-sound-degrees-read-as-radians.md) |
 | Compute, first | `inputs/series_outruns_the_rotation_settings` | fixed | [series-outruns-the-rotation-settings](bug-series-outruns-the-rotation-settings.md) |
 | Compute, first | `inputs/selected_time_step_gets_first_angles` | fixed | [selected-time-step-gets-first-angles](bug-selected-time-step-gets-first-angles.md) |
@@ -79,39 +94,39 @@ Each linked entry names its tests. Each script that is not fixed is an expected 
 | Compute, first | `unattended/stack_shifts_scan_by_noise` | fixed | [stack-trusts-empty-overlaps](bug-stack-trusts-empty-overlaps.md) |
 | Compute, first | `unattended/stack_drops_slices_above_the_top` | fixed | [stack-trusts-empty-overlaps](bug-stack-trusts-empty-overlaps.md) |
 | Compute, first | `inputs/stack_blends_unlit_rows` | fixed | [stack-blends-unlit-rows](bug-stack-blends-unlit-rows.md) |
-| Compute, first | A28, of the kind: `export --stack` swaps, shifts, darkens or drops slices | partly fixed | |
+| Compute, first | A28, of the kind: `export --stack` swaps, shifts, darkens or drops slices | partly fixed |  |
 | Compute, first | `sectors/sweep_drops_closing_flats` | fixed | [sweep-drops-closing-flats](bug-sweep-drops-closing-flats.md) |
 | Compute, first | `viewers/restored_ledger_gives_zeros` | fixed | [restored-ledger-gives-zeros](bug-restored-ledger-gives-zeros.md) |
 | Compute | `series/volume_forgets_measured_angles` | fixed | [volumes-forget-their-frames](bug-volumes-forget-their-frames.md) |
 | Compute | `series/volume_forgets_blank_frames` | fixed | [volumes-forget-their-frames](bug-volumes-forget-their-frames.md) |
 | Compute | `suspected/failed_volume_forgets_its_reason` | fixed | [volumes-forget-their-frames](bug-volumes-forget-their-frames.md) |
-| Compute | `inputs/series_recipe_forgets_spoilt_volumes` | not reached |  |
-| Compute | `commands/series_export_drops_warnings` | not reached |  |
-| Compute | P2, of the kind: A volume forgets its measured angles, its skipped frames and why it failed. Exports and the page drop its warnings | not reached | |
+| Compute | `inputs/series_recipe_forgets_spoilt_volumes` | fixed | [results-drop-warnings-of-volumes](bug-results-drop-warnings-of-volumes.md) |
+| Compute | `commands/series_export_drops_warnings` | fixed | [results-drop-warnings-of-volumes](bug-results-drop-warnings-of-volumes.md) |
+| Compute | P2, of the kind: A volume forgets its measured angles, its skipped frames and why it failed. Exports and the page drop its warnings | fixed |  |
 | Compute | `series/missing_volume_called_complete` | fixed | [volumes-forget-their-frames](bug-volumes-forget-their-frames.md) |
-| Compute | `series/exported_frames_give_other_volumes` | not reached |  |
-| Compute | `unattended/exported_series_forgets_first_projection` | not reached |  |
-| Compute | `commands/simulated_file_forgets_its_windows` | not reached |  |
-| Compute | `inputs/late_rings_ignore_filled_pixels` | not reached |  |
-| Compute | A16, of the kind: A late correction is 17 times over its bound if a pixel sticks | not reached | |
-| Compute | `commands/rerun_of_one_turn_keeps_blended_centre` | not reached |  |
-| Compute | P6, P10, of the kind: A re-run of one turn keeps the centre of both. The page sweeps another volume, or re-runs other rows, than those on show | not reached | |
-| Compute | `sectors/measured_angles_freeze_previews` | not reached |  |
-| Compute | `commands/sweep_mixes_pictures_of_other_settings` | not reached |  |
-| Compute | A13, A14, of the kind: The centre is wrong with no doubt, as in 4 of 30 half acquisitions of parallel sheets, or is not the better one that its warning names | not reached | |
-| Compute | A15, A20, A26, A27, A30, A32, of the kind: Mislabelled flats, bad frames, a tilt or guessed angles give wrong slices, some with no warning | not reached | |
-| Compute | `inputs/four_axes_only_in_plain_dxchange` | not reached |  |
-| Compute | `inputs/series_with_both_end_points_refused` | not reached |  |
-| Compute | `inputs/picked_height_is_called_helical` | not reached |  |
-| Compute | `inputs/short_scan_of_a_pin_refused` | not reached |  |
-| Compute | `inputs/rounded_angles_through_zero_refused` | not reached |  |
+| Compute | `series/exported_frames_give_other_volumes` | fixed | [files-forget-their-series](bug-files-forget-their-series.md) |
+| Compute | `unattended/exported_series_forgets_first_projection` | fixed | [files-forget-their-series](bug-files-forget-their-series.md) |
+| Compute | `commands/simulated_file_forgets_its_windows` | fixed | [files-forget-their-series](bug-files-forget-their-series.md) |
+| Compute | `inputs/late_rings_ignore_filled_pixels` | fixed | [late-rings-ignore-filled-pixels](bug-late-rings-ignore-filled-pixels.md) |
+| Compute | A16, of the kind: A late correction is 17 times over its bound if a pixel sticks | one more cause is fixed. The bound is still an estimate |  |
+| Compute | `commands/rerun_of_one_turn_keeps_blended_centre` | fixed | [rerun-keeps-what-it-replaces](bug-rerun-keeps-what-it-replaces.md) |
+| Compute | P6, P10, of the kind: A re-run of one turn keeps the centre of both. The page sweeps another volume, or re-runs other rows, than those on show | fixed |  |
+| Compute | `sectors/measured_angles_freeze_previews` | fixed | [measured-angles-freeze-previews](bug-measured-angles-freeze-previews.md) |
+| Compute | `commands/sweep_mixes_pictures_of_other_settings` | fixed | [sweep-mixes-pictures](bug-sweep-mixes-pictures.md) |
+| Compute | A13, A14, of the kind: The centre is wrong with no doubt, as in 4 of 30 half acquisitions of parallel sheets, or is not the better one that its warning names | not reached |  |
+| Compute | A15, A20, A26, A27, A30, A32, of the kind: Mislabelled flats, bad frames, a tilt or guessed angles give wrong slices, some with no warning | A27 is partly fixed, and the others were not reached |  |
+| Compute | `inputs/four_axes_only_in_plain_dxchange` | fixed | [four-axes-only-in-plain-dxchange](bug-four-axes-only-in-plain-dxchange.md) |
+| Compute | `inputs/series_with_both_end_points_refused` | fixed | [series-with-both-end-points-refused](bug-series-with-both-end-points-refused.md) |
+| Compute | `inputs/picked_height_is_called_helical` | fixed | [picked-height-is-called-helical](bug-picked-height-is-called-helical.md) |
+| Compute | `inputs/short_scan_of_a_pin_refused` | fixed | [short-scan-of-a-pin-refused](bug-short-scan-of-a-pin-refused.md) |
+| Compute | `inputs/rounded_angles_through_zero_refused` | fixed | [rounded-angles-through-zero-refused](bug-rounded-angles-through-zero-refused.md) |
 | Compute | `inputs/late_projections_cannot_be_picked` | fixed | [late-projections-cannot-be-picked](bug-late-projections-cannot-be-picked.md) |
 | Feed, first | `unattended/follow_mixes_two_acquisitions` | fixed | [two-acquisitions-in-one-file](bug-two-acquisitions-in-one-file.md) |
 | Feed, first | `unattended/watch_mixes_a_retaken_folder` | fixed | [running-scan-taken-for-finished](bug-running-scan-taken-for-finished.md) |
 | Feed, first | `unattended/submit_mixes_an_overwritten_file` | fixed | [two-acquisitions-in-one-file](bug-two-acquisitions-in-one-file.md) |
 | Feed, first | `suspected/submit_sends_zeros_of_an_emptied_file` | fixed | [two-acquisitions-in-one-file](bug-two-acquisitions-in-one-file.md) |
 | Feed, first | `unattended/refused_file_spoils_a_stalled_series` | fixed | [refused-file-spoils-a-series](bug-refused-file-spoils-a-series.md) |
-| Feed, first | `detectors/two_senders_mix_one_scan` | open: designs weighed, none built | [two-senders-mix-one-scan](bug-two-senders-mix-one-scan.md) |
+| Feed, first | `detectors/two_senders_mix_one_scan` | partly fixed. Its calls are those of a sound resumption | [two-senders-mix-one-scan](bug-two-senders-mix-one-scan.md) |
 | Feed, first | `unattended/follow_locks_the_writer_out` | fixed | [readers-lock-the-writer-out](bug-readers-lock-the-writer-out.md) |
 | Feed, first | `unattended/follow_ends_a_running_scan` | fixed | [running-scan-taken-for-finished](bug-running-scan-taken-for-finished.md) |
 | Feed, first | `unattended/watch_ignores_linked_data_files` | fixed | [running-scan-taken-for-finished](bug-running-scan-taken-for-finished.md) |
@@ -120,7 +135,7 @@ Each linked entry names its tests. Each script that is not fixed is an expected 
 | Feed, first | `unattended/watch_skips_scans_by_their_names` | fixed | [watch-skips-scans](bug-watch-skips-scans.md) |
 | Feed, first | `unattended/watch_skips_unreadable_folders` | fixed | [watch-skips-scans](bug-watch-skips-scans.md) |
 | Feed, first | `detectors/pva_frames_out_of_order` | fixed | [pva-frames-out-of-order](bug-pva-frames-out-of-order.md) |
-| Feed, first | `detectors/pva_ignored_trigger_shifts_angles` | partly fixed | [pva-ignored-trigger](bug-pva-ignored-trigger.md) |
+| Feed, first | `detectors/pva_ignored_trigger_shifts_angles` | fixed in tomoscan's fly scans | [pva-ignored-trigger](bug-pva-ignored-trigger.md) |
 | Feed, first | `detectors/dectris_flats_of_a_missed_scan` | fixed | [dectris-break-overtakes-messages](bug-dectris-break-overtakes-messages.md) |
 | Feed, first | `detectors/pva_darks_of_a_missed_scan` | fixed | [pva-break-leaves-no-trace](bug-pva-break-leaves-no-trace.md) |
 | Feed, first | `detectors/pva_series_cut_short_called_whole` | fixed | [pva-break-leaves-no-trace](bug-pva-break-leaves-no-trace.md) |
@@ -131,139 +146,186 @@ Each linked entry names its tests. Each script that is not fixed is an expected 
 | Feed | `unattended/follow_misses_a_late_flip` | fixed | [two-acquisitions-in-one-file](bug-two-acquisitions-in-one-file.md) |
 | Feed | `unattended/follow_keeps_wrong_metadata` | fixed | [two-acquisitions-in-one-file](bug-two-acquisitions-in-one-file.md) |
 | Feed | `detectors/series_stopped_early_never_sent` | fixed | [series-stopped-early-never-sent](bug-series-stopped-early-never-sent.md) |
-| Feed | `detectors/series_stopped_early_awaits_closing_flats` | not reached |  |
+| Feed | `detectors/series_stopped_early_awaits_closing_flats` | fixed | [series-awaits-closing-flats](bug-series-awaits-closing-flats.md) |
 | Feed | `detectors/series_after_many_turns_never_sent` | fixed | [series-after-many-turns-never-sent](bug-series-after-many-turns-never-sent.md) |
-| Feed | `detectors/killed_pva_bridge_loses_frames` | not reached |  |
+| Feed | `detectors/killed_pva_bridge_loses_frames` | fixed, unless the bridge is behind | [killed-pva-bridge-loses-places](bug-killed-pva-bridge-loses-places.md) |
 | Feed | `detectors/damaged_state_strands_spool` | fixed | [damaged-state-strands-spool](bug-damaged-state-strands-spool.md) |
-| Feed | `detectors/unreachable_lender_blocks_later_scans` | not reached |  |
-| Feed | A3, of the kind: A killed bridge loses frames. A damaged file, or one scan's lender, holds up the whole spool | not reached | |
+| Feed | `detectors/unreachable_lender_blocks_later_scans` | fixed | [unreachable-lender-blocks-later-scans](bug-unreachable-lender-blocks-later-scans.md) |
+| Feed | A3, of the kind: A killed bridge loses frames. A damaged file, or one scan's lender, holds up the whole spool | not reached |  |
 | Feed | `detectors/pva_early_edit_drops_darks` | fixed | [pva-early-edit-drops-darks](bug-pva-early-edit-drops-darks.md) |
 | Feed | `detectors/unfitting_darks_taken_as_zero` | fixed | [unfitting-darks-taken-as-zero](bug-unfitting-darks-taken-as-zero.md) |
 | Feed | `unattended/watch_resends_a_deleted_scan` | fixed | [watch-mistakes-whose-scan-it-is](bug-watch-mistakes-whose-scan-it-is.md) |
 | Feed | `unattended/watch_resends_all_after_new_flats` | fixed | [watch-mistakes-whose-scan-it-is](bug-watch-mistakes-whose-scan-it-is.md) |
 | Feed | `unattended/watch_is_late_with_a_dead_last_row` | fixed | [running-scan-taken-for-finished](bug-running-scan-taken-for-finished.md) |
 | Feed | `unattended/follow_waits_a_minute_without_theta` | open: a shorter wait would miss late angles |  |
-| Finish, first | `series/late_frame_deadlocks_the_workers` | not reached |  |
+| Finish, first | `series/late_frame_deadlocks_the_workers` | fixed | [late-frame-deadlocks-the-workers](bug-late-frame-deadlocks-the-workers.md) |
 | Finish, first | `sectors/closing_flats_jam_staging` | fixed | [closing-flats-jam-staging](bug-closing-flats-jam-staging.md) |
-| Finish, first | `leader/queued_reruns_keep_cluster_leaderless` | not reached |  |
-| Finish, first | `leader/reruns_of_two_groups_depose_leader` | open, although its script has passed |  |
+| Finish, first | `leader/queued_reruns_keep_cluster_leaderless` | fixed | [busy-leader-deposed](bug-busy-leader-deposed.md) |
+| Finish, first | `leader/reruns_of_two_groups_depose_leader` | fixed | [busy-leader-deposed](bug-busy-leader-deposed.md) |
 | Finish, first | `viewers/viewing_keeps_what_it_served` | fixed | [viewing-keeps-what-it-served](bug-viewing-keeps-what-it-served.md) |
 | Finish, first | `series/late_frame_leaves_series_unfinished` | fixed | [late-frame-leaves-series-unfinished](bug-late-frame-leaves-series-unfinished.md) |
 | Finish | `copies/left_store_stops_scan` | fixed | [left-store-stops-scan](bug-left-store-stops-scan.md) |
-| Finish | `sectors/departed_store_fails_the_scan` | not reached |  |
-| Finish | `history/losing_a_vote_stalls_the_ledger` | not reached |  |
-| Finish | A36, A37, of the kind: A busy leader loses the lead. A ledger member that loses its vote can stall the rest | not reached | |
+| Finish | `sectors/departed_store_fails_the_scan` | fixed | [departed-store-fails-the-scan](bug-departed-store-fails-the-scan.md) |
+| Finish | `history/losing_a_vote_stalls_the_ledger` | fixed | [losing-a-vote-stalls-the-ledger](bug-losing-a-vote-stalls-the-ledger.md) |
+| Finish | A36, A37, of the kind: A busy leader loses the lead. A ledger member that loses its vote can stall the rest | the cause is fixed. The large runs were not repeated |  |
 | Finish | `suspected/third_rack_stops_the_fallback` | fixed | [third-rack-stops-the-fallback](bug-third-rack-stops-the-fallback.md) |
-| Finish | `sectors/forks_outgrow_the_container` | not reached |  |
-| Finish | `sectors/spilled_scan_thrashes_in_exact_pass` | not reached |  |
-| Finish | `sectors/scratch_disk_errors_kill_the_worker` | not reached |  |
-| Finish | `viewers/hung_archive_stalls_other_views` | not reached |  |
-| Finish | `viewers/hung_disk_stalls_sound_stores_views` | not reached |  |
-| Finish | `viewers/cut_off_home_keeps_its_chunks` | not reached |  |
-| Finish | `viewers/silent_store_stalls_zarr` | not reached |  |
-| Finish | `viewers/killed_viewing_parent_never_returns` | not reached |  |
-| Finish | `viewers/client_gives_up_on_a_slow_region` | not reached |  |
-| Finish | `viewers/crowd_of_viewers_gets_refused` | not reached |  |
-| Finish | `limits/archived_wide_slice_cannot_be_read` | not reached |  |
-| Finish | `outside/conda_python_pins_view_cache` | not reached |  |
-| Finish | `series/ended_series_cannot_be_exported` | not reached |  |
-| Finish | `unattended/ended_series_cannot_be_exported` | not reached |  |
-| Finish | `series/one_lost_frame_stops_export_of_frames` | not reached |  |
-| Finish | `suspected/eight_failed_volumes_end_a_series` | not reached |  |
-| Finish | `suspected/volume_lacking_a_frame_cannot_be_made` | not reached |  |
-| Finish | `series/rerun_of_short_series_refused` | not reached |  |
-| Finish | `series/sweep_of_series_rerun_fails` | not reached |  |
-| Finish | P3, P4, P9, of the kind: A series' volumes cannot be made, re-run or swept | not reached | |
-| Finish | `series/preview_keeps_series_from_stalling` | not reached |  |
-| Finish | `detectors/client_volumes_never_returns` | not reached |  |
-| Finish | `sectors/center_guess_stops_small_previews` | not reached |  |
-| Finish | `commands/measured_angles_give_no_running_report` | not reached |  |
-| Finish | `commands/one_missing_frame_freezes_report` | not reached |  |
-| Finish | P7, of the kind: A running scan gets no preview, cuts or report | not reached | |
-| Finish | A35, A39, A42, A44, of the kind: Requests time out after a loss of power. An upgrade fails a half published scan. A member's recovery is untried, and repairs can take a stalled scan's room | not reached | |
+| Finish | `sectors/forks_outgrow_the_container` | fixed | [forks-outgrow-the-container](bug-forks-outgrow-the-container.md) |
+| Finish | `sectors/spilled_scan_thrashes_in_exact_pass` | fixed | [spilled-scan-thrashes](bug-spilled-scan-thrashes.md) |
+| Finish | `sectors/scratch_disk_errors_kill_the_worker` | fixed | [damaged-scratch](bug-damaged-scratch.md) |
+| Finish | `viewers/hung_archive_stalls_other_views` | fixed | [views-wait-for-each-other](bug-views-wait-for-each-other.md) |
+| Finish | `viewers/hung_disk_stalls_sound_stores_views` | fixed | [views-wait-for-each-other](bug-views-wait-for-each-other.md) |
+| Finish | `viewers/cut_off_home_keeps_its_chunks` | fixed | [cut-off-home](bug-cut-off-home.md) |
+| Finish | `viewers/silent_store_stalls_zarr` | fixed | [views-wait-for-each-other](bug-views-wait-for-each-other.md) |
+| Finish | `viewers/killed_viewing_parent_never_returns` | fixed | [viewing-parent-never-returns](bug-viewing-parent-never-returns.md) |
+| Finish | `viewers/client_gives_up_on_a_slow_region` | fixed | [slow-region-taken-for-silence](bug-slow-region-taken-for-silence.md) |
+| Finish | `viewers/crowd_of_viewers_gets_refused` | fixed | [crowd-of-viewers-refused](bug-crowd-of-viewers-refused.md) |
+| Finish | `limits/archived_wide_slice_cannot_be_read` | fixed | [archived-wide-slice](bug-archived-wide-slice.md) |
+| Finish | `outside/conda_python_pins_view_cache` | fixed | [conda-pins-view-cache](bug-conda-pins-view-cache.md) |
+| Finish | `series/ended_series_cannot_be_exported` | fixed | [ended-series-cannot-be-exported](bug-ended-series-cannot-be-exported.md) |
+| Finish | `unattended/ended_series_cannot_be_exported` | fixed | [ended-series-cannot-be-exported](bug-ended-series-cannot-be-exported.md) |
+| Finish | `series/one_lost_frame_stops_export_of_frames` | fixed | [ended-series-cannot-be-exported](bug-ended-series-cannot-be-exported.md) |
+| Finish | `suspected/eight_failed_volumes_end_a_series` | fixed | [eight-failures-end-a-series](bug-eight-failures-end-a-series.md) |
+| Finish | `suspected/volume_lacking_a_frame_cannot_be_made` | fixed | [volume-lacking-a-frame](bug-volume-lacking-a-frame.md) |
+| Finish | `series/rerun_of_short_series_refused` | fixed | [reruns-of-series-refused](bug-reruns-of-series-refused.md) |
+| Finish | `series/sweep_of_series_rerun_fails` | fixed | [reruns-of-series-refused](bug-reruns-of-series-refused.md) |
+| Finish | P3, P4, P9, of the kind: A series' volumes cannot be made, re-run or swept | fixed |  |
+| Finish | `series/preview_keeps_series_from_stalling` | fixed | [preview-keeps-series-from-stalling](bug-preview-keeps-series-from-stalling.md) |
+| Finish | `detectors/client_volumes_never_returns` | fixed | [client-mishandles-volumes](bug-client-mishandles-volumes.md) |
+| Finish | `sectors/center_guess_stops_small_previews` | fixed | [center-guess-stops-small-previews](bug-center-guess-stops-small-previews.md) |
+| Finish | `commands/measured_angles_give_no_running_report` | fixed | [running-report-freezes](bug-running-report-freezes.md) |
+| Finish | `commands/one_missing_frame_freezes_report` | fixed | [running-report-freezes](bug-running-report-freezes.md) |
+| Finish | P7, of the kind: A running scan gets no preview, cuts or report | fixed |  |
+| Finish | A35, A39, A42, A44, of the kind: Requests time out after a loss of power. An upgrade fails a half published scan. A member's recovery is untried, and repairs can take a stalled scan's room | A42 holds. A35 did not show in two runs. A39 and A44 are open |  |
 | Operate, first | `recovery/rebuild_invents_volumes` | fixed | [rebuild-invents-volumes](bug-rebuild-invents-volumes.md) |
 | Operate, first | `suspected/takeover_in_rebuild_invents_volumes` | fixed | [rebuild-invents-volumes](bug-rebuild-invents-volumes.md) |
 | Operate, first | `recovery/one_unreadable_folder_stops_rebuild` | fixed | [one-bad-item-stops-rebuild](bug-one-bad-item-stops-rebuild.md) |
 | Operate, first | `outside/rotten_bundle_stops_rebuild` | fixed | [one-bad-item-stops-rebuild](bug-one-bad-item-stops-rebuild.md) |
 | Operate, first | `recovery/rebuild_skips_the_archive` | fixed | [one-bad-item-stops-rebuild](bug-one-bad-item-stops-rebuild.md) |
-| Operate | `recovery/rebuild_forgets_deletions` | not reached |  |
-| Operate | `suspected/deleted_scan_stays_on_an_old_disk` | not reached |  |
-| Operate | `suspected/restore_reorders_publications` | open, although its script has passed |  |
-| Operate | A90, of the kind: A restore reorders publications, so a reader misses slices | not reached | |
+| Operate | `recovery/rebuild_forgets_deletions` | fixed | [rebuild-forgets-deletions](bug-rebuild-forgets-deletions.md) |
+| Operate | `suspected/deleted_scan_stays_on_an_old_disk` | fixed, unless two machines get old disks | [rebuild-forgets-deletions](bug-rebuild-forgets-deletions.md) |
+| Operate | `suspected/restore_reorders_publications` | fixed | [restore-reorders-publications](bug-restore-reorders-publications.md) |
+| Operate | A90, of the kind: A restore reorders publications, so a reader misses slices | fixed |  |
 | Operate | `recovery/restore_unarchives_a_series` | fixed | [rebuild-invents-volumes](bug-rebuild-invents-volumes.md) |
-| Operate | `suspected/restored_series_called_unreachable` | open, although its script has passed |  |
+| Operate | `suspected/restored_series_called_unreachable` | fixed. Its script now reaches no verdict, since the frames that it expects to be lost come back | [restored-series-called-unreachable](bug-restored-series-called-unreachable.md) |
 | Operate | `recovery/rebuild_announces_deleted_scans` | fixed | [rebuild-invents-volumes](bug-rebuild-invents-volumes.md) |
-| Operate | `recovery/upgrade_rewrites_who_made_a_scan` | not reached |  |
+| Operate | `recovery/upgrade_rewrites_who_made_a_scan` | fixed | [upgrade-rewrites-who-made-a-scan](bug-upgrade-rewrites-who-made-a-scan.md) |
 | Operate | `recovery/manual_cannot_restore_a_series` | fixed | [backup-at-a-series-end](bug-backup-at-a-series-end.md) |
-| Operate | `recovery/serve_without_forgets_the_first` | not reached |  |
-| Operate | `copies/hung_disk_drain_waits_for_scan` | not reached |  |
-| Operate | `copies/detached_disk_never_drains` | not reached |  |
-| Operate | `copies/refused_frame_blocks_drain` | not reached |  |
-| Operate | `series/refused_frame_blocks_a_drain` | not reached |  |
-| Operate | `sectors/drafts_hold_up_a_drain` | not reached |  |
-| Operate | `recovery/dead_store_can_never_leave` | not reached |  |
-| Operate | `limits/wide_slice_never_drains` | not reached |  |
-| Operate | A45, of the kind: A drain or a `leave` never ends | not reached | |
-| Operate | `recovery/refused_leave_drains_a_store` | not reached |  |
-| Operate | `outside/versioned_bucket_stops_archiving` | not reached |  |
-| Operate | `outside/full_bucket_cannot_be_emptied` | not reached |  |
-| Operate | `outside/throttled_bucket_grows_for_ever` | not reached |  |
-| Operate | `outside/quoted_etag_spins_for_ever` | not reached |  |
-| Operate | `outside/begin_archive_never_checks_listing` | not reached |  |
-| Operate | `outside/newer_python_cannot_read_bucket` | not reached |  |
-| Operate | `outside/hung_bucket_keeps_store_from_stopping` | not reached |  |
-| Admit, first | `admission/fast_series_delays_others` | not reached |  |
-| Admit, first | `admission/reader_of_later_scan_takes_the_link` | not reached |  |
-| Admit | `admission/sectors_take_the_link_unforeseen` | not reached |  |
-| Admit | `admission/second_pass_delays_others` | not reached |  |
-| Admit | `sectors/second_pass_misses_the_deadline` | not reached |  |
-| Admit | `admission/frames_of_zeros_delay_others` | not reached |  |
-| Admit | `admission/slow_cold_scan_delays_others` | not reached |  |
-| Admit | A62, of the kind: Work that no forecast has goes first: early sectors, second passes, restarted sums, and a scan that lost time | not reached | |
-| Admit | `admission/series_with_gaps_delays_others` | not reached |  |
-| Admit | `admission/overlapping_windows_are_late` | not reached |  |
-| Admit | `admission/series_with_flats_last_is_late` | not reached |  |
-| Admit | `admission/phase_sweep_misses_deadline` | not reached |  |
-| Admit | A55, of the kind: Series and sweeps are forecast wrongly | not reached | |
-| Admit | `outside/series_rerun_ignores_slow_archive` | not reached |  |
-| Admit | `outside/slowest_archive_counts_as_instant` | open, although its script has passed |  |
-| Admit | `admission/rerun_of_stalled_series_blocks_scans` | not reached |  |
-| Admit | `admission/unfinished_series_blocks_other_groups` | not reached |  |
-| Admit | `admission/takeover_restarts_a_series` | not reached |  |
-| Admit | `admission/series_backlog_is_backed_up` | not reached |  |
-| Admit | A52, A54, A56, A57, A58, of the kind: Stores that are short of CPU or disk make scans late, and promised times are missed under load | not reached | |
-| Admit | `overload/slow_worker_never_backed_up` | not reached |  |
-| Admit | A53, of the kind: The long day has never passed | not reached | |
+| Operate | `recovery/serve_without_forgets_the_first` | fixed | [serve-without-forgets-the-first](bug-serve-without-forgets-the-first.md) |
+| Operate | `copies/hung_disk_drain_waits_for_scan` | fixed | [drains-that-never-end](bug-drains-that-never-end.md) |
+| Operate | `copies/detached_disk_never_drains` | fixed | [drains-that-never-end](bug-drains-that-never-end.md) |
+| Operate | `copies/refused_frame_blocks_drain` | fixed | [drains-that-never-end](bug-drains-that-never-end.md) |
+| Operate | `series/refused_frame_blocks_a_drain` | fixed | [drains-that-never-end](bug-drains-that-never-end.md) |
+| Operate | `sectors/drafts_hold_up_a_drain` | fixed | [drains-that-never-end](bug-drains-that-never-end.md) |
+| Operate | `recovery/dead_store_can_never_leave` | fixed | [drains-that-never-end](bug-drains-that-never-end.md) |
+| Operate | `limits/wide_slice_never_drains` | fixed | [drains-that-never-end](bug-drains-that-never-end.md) |
+| Operate | A45, of the kind: A drain or a `leave` never ends | fixed |  |
+| Operate | `recovery/refused_leave_drains_a_store` | fixed | [refused-leave-drains-a-store](bug-refused-leave-drains-a-store.md) |
+| Operate | `outside/versioned_bucket_stops_archiving` | fixed | [versioned-bucket-stops-archiving](bug-versioned-bucket-stops-archiving.md) |
+| Operate | `outside/full_bucket_cannot_be_emptied` | fixed | [full-bucket-cannot-be-emptied](bug-full-bucket-cannot-be-emptied.md) |
+| Operate | `outside/throttled_bucket_grows_for_ever` | fixed | [throttled-bucket-grows-for-ever](bug-throttled-bucket-grows-for-ever.md) |
+| Operate | `outside/quoted_etag_spins_for_ever` | fixed | [quoted-etag-spins-for-ever](bug-quoted-etag-spins-for-ever.md) |
+| Operate | `outside/begin_archive_never_checks_listing` | fixed | [quoted-etag-spins-for-ever](bug-quoted-etag-spins-for-ever.md) |
+| Operate | `outside/newer_python_cannot_read_bucket` | fixed | [newer-python-cannot-read-bucket](bug-newer-python-cannot-read-bucket.md) |
+| Operate | `outside/hung_bucket_keeps_store_from_stopping` | fixed | [hung-bucket-keeps-store-from-stopping](bug-hung-bucket-keeps-store-from-stopping.md) |
+| Admit, first | `admission/fast_series_delays_others` | fixed | [fast-series-delays-others](bug-fast-series-delays-others.md) |
+| Admit, first | `admission/reader_of_later_scan_takes_the_link` | fixed | [reader-takes-the-link](bug-reader-takes-the-link.md) |
+| Admit | `admission/sectors_take_the_link_unforeseen` | fixed | [unforeseen-work-goes-first](bug-unforeseen-work-goes-first.md) |
+| Admit | `admission/second_pass_delays_others` | fixed | [unforeseen-work-goes-first](bug-unforeseen-work-goes-first.md) |
+| Admit | `sectors/second_pass_misses_the_deadline` | fixed for phase retrieval with closing flats | [second-pass-misses-the-deadline](bug-second-pass-misses-the-deadline.md) |
+| Admit | `admission/frames_of_zeros_delay_others` | fixed | [unforeseen-work-goes-first](bug-unforeseen-work-goes-first.md) |
+| Admit | `admission/slow_cold_scan_delays_others` | fixed | [unforeseen-work-goes-first](bug-unforeseen-work-goes-first.md) |
+| Admit | A62, of the kind: Work that no forecast has goes first: early sectors, second passes, restarted sums, and a scan that lost time | fixed, except during an upgrade |  |
+| Admit | `admission/series_with_gaps_delays_others` | fixed | [series-forecast-as-even-load](bug-series-forecast-as-even-load.md) |
+| Admit | `admission/overlapping_windows_are_late` | fixed | [series-forecast-as-even-load](bug-series-forecast-as-even-load.md) |
+| Admit | `admission/series_with_flats_last_is_late` | fixed | [series-forecast-as-even-load](bug-series-forecast-as-even-load.md) |
+| Admit | `admission/phase_sweep_misses_deadline` | fixed | [margins-miscounted](bug-margins-miscounted.md) |
+| Admit | A55, of the kind: Series and sweeps are forecast wrongly | open. It did not show in five runs |  |
+| Admit | `outside/series_rerun_ignores_slow_archive` | fixed | [slow-archive-counts-as-quick](bug-slow-archive-counts-as-quick.md) |
+| Admit | `outside/slowest_archive_counts_as_instant` | fixed | [slow-archive-counts-as-quick](bug-slow-archive-counts-as-quick.md) |
+| Admit | `admission/rerun_of_stalled_series_blocks_scans` | fixed | [stopped-series-keeps-others-out](bug-stopped-series-keeps-others-out.md) |
+| Admit | `admission/unfinished_series_blocks_other_groups` | fixed | [stopped-series-keeps-others-out](bug-stopped-series-keeps-others-out.md) |
+| Admit | `admission/takeover_restarts_a_series` | fixed | [takeover-restarts-a-series](bug-takeover-restarts-a-series.md) |
+| Admit | `admission/series_backlog_is_backed_up` | fixed on four cores, but not on two busy ones | [series-backlog-is-backed-up](bug-series-backlog-is-backed-up.md) |
+| Admit | A52, A54, A56, A57, A58, of the kind: Stores that are short of CPU or disk make scans late, and promised times are missed under load | not reached |  |
+| Admit | `overload/slow_worker_never_backed_up` | fixed | [forecasts-left-open](bug-forecasts-left-open.md) |
+| Admit | A53, of the kind: The long day has never passed | not reached |  |
 | Tell, first | `viewers/old_token_outlives_change_of_secret` | fixed | [old-token-outlives-change-of-secret](bug-old-token-outlives-change-of-secret.md) |
-| Tell, first | P1, of the kind: The page's link to one volume opens the whole series | fixed | |
-| Tell | `viewers/link_answers_after_410` | not reached |  |
-| Tell | A47, A49, of the kind: A link answers after its scan's 410. The operator's links cannot be revoked, and the manual sends that token to the stores | not reached | |
-| Tell | `viewers/convoy_mixes_up_its_answers` | not reached |  |
-| Tell | `series/archived_event_comes_too_early` | not reached |  |
-| Tell | `history/archived_event_of_series_is_early` | not reached |  |
-| Tell | `series/rerun_counts_frames_never_sent` | not reached |  |
-| Tell | `history/rerun_of_series_miscounts_frames` | not reached |  |
-| Tell | `series/late_finish_counts_as_missed_deadline` | not reached |  |
-| Tell | `history/late_finish_counts_as_missed_deadline` | not reached |  |
-| Tell | `history/takeover_gives_series_a_false_tail` | not reached |  |
-| Tell | P5, P8, P11, of the kind: A series' counts, tail and deadline are false | not reached | |
-| Tell | `viewers/store_never_refuses_broken_heads` | not reached |  |
-| Tell | `viewers/crawling_reader_is_never_dropped` | not reached |  |
-| Tell | `history/finish_beside_delete_hits_assertion` | not reached |  |
-| Tell | `copies/deletion_logs_a_false_restore` | not reached |  |
-| Tell | `commands/rerun_names_replaced_sources` | not reached |  |
-| Tell | `commands/volume_commands_give_no_reason` | not reached |  |
-| Tell | A31, A34, A63, of the kind: Errors, logs, recipes and advice mislead | not reached | |
-| Tell | `commands/openapi_lacks_parts_of_interface` | not reached |  |
-| Tell | A65 to A71, of the kind: The documents are untrue, or disagree | not reached | |
+| Tell, first | P1, of the kind: The page's link to one volume opens the whole series | fixed |  |
+| Tell | `viewers/link_answers_after_410` | fixed | [link-answers-after-410](bug-link-answers-after-410.md) |
+| Tell | A47, A49, of the kind: A link answers after its scan's 410. The operator's links cannot be revoked, and the manual sends that token to the stores | A49 is fixed, and A47 partly |  |
+| Tell | `viewers/convoy_mixes_up_its_answers` | fixed | [convoy-mixes-answers](bug-convoy-mixes-answers.md) |
+| Tell | `series/archived_event_comes_too_early` | fixed | [series-tells-false-figures](bug-series-tells-false-figures.md) |
+| Tell | `history/archived_event_of_series_is_early` | fixed | [series-tells-false-figures](bug-series-tells-false-figures.md) |
+| Tell | `series/rerun_counts_frames_never_sent` | fixed | [series-tells-false-figures](bug-series-tells-false-figures.md) |
+| Tell | `history/rerun_of_series_miscounts_frames` | fixed | [series-tells-false-figures](bug-series-tells-false-figures.md) |
+| Tell | `series/late_finish_counts_as_missed_deadline` | fixed | [series-tells-false-figures](bug-series-tells-false-figures.md) |
+| Tell | `history/late_finish_counts_as_missed_deadline` | fixed | [series-tells-false-figures](bug-series-tells-false-figures.md) |
+| Tell | `history/takeover_gives_series_a_false_tail` | fixed | [series-tells-false-figures](bug-series-tells-false-figures.md) |
+| Tell | P5, P8, P11, of the kind: A series' counts, tail and deadline are false | fixed |  |
+| Tell | `viewers/store_never_refuses_broken_heads` | fixed | [broken-heads-and-crawling-readers](bug-broken-heads-and-crawling-readers.md) |
+| Tell | `viewers/crawling_reader_is_never_dropped` | fixed | [broken-heads-and-crawling-readers](bug-broken-heads-and-crawling-readers.md) |
+| Tell | `history/finish_beside_delete_hits_assertion` | fixed | [series-tells-false-figures](bug-series-tells-false-figures.md) |
+| Tell | `copies/deletion_logs_a_false_restore` | fixed | [deletion-logs-a-false-restore](bug-deletion-logs-a-false-restore.md) |
+| Tell | `commands/rerun_names_replaced_sources` | fixed | [rerun-keeps-what-it-replaces](bug-rerun-keeps-what-it-replaces.md) |
+| Tell | `commands/volume_commands_give_no_reason` | fixed | [client-mishandles-volumes](bug-client-mishandles-volumes.md) |
+| Tell | A31, A34, A63, of the kind: Errors, logs, recipes and advice mislead | A34 is fixed, and the others were not reached |  |
+| Tell | `commands/openapi_lacks_parts_of_interface` | fixed | [openapi-lacks-parts-of-interface](bug-openapi-lacks-parts-of-interface.md) |
+| Tell | A65 to A71, of the kind: The documents are untrue, or disagree | A66 to A69 are fixed, and the others partly |  |
 
-## Further fixes
+## Further entries
+
+These tell of the rows without a script, and of the new bugs.
 
 - [a-step-that-took-no-time](bug-a-step-that-took-no-time.md): A step that took no time failed its task.
+- [addresses-of-volumes](bug-addresses-of-volumes.md): The page misread addresses of volumes.
 - [archive-on-one-disk](bug-archive-on-one-disk.md): The stores gave up their copies for an archive on one disk.
+- [archived-series-stays-on-stores](bug-archived-series-stays-on-stores.md): An archived series left a segment on the stores.
+- [blob-before-its-stamp](bug-blob-before-its-stamp.md): A store could take a blob before its folder had that format's stamp.
+- [braking-taken-for-an-ignored-trigger](bug-braking-taken-for-an-ignored-trigger.md): Sound fly scans were said to have ignored a trigger.
 - [cancelled-frame-is-still-read](bug-cancelled-frame-is-still-read.md): A cancelled `put_frame` still read its pixels.
 - [copies-wait-for-other-work](bug-copies-wait-for-other-work.md): Missing copies waited for other work, with no bound.
+- [dectris-flats-is-none](bug-dectris-flats-is-none.md): The Dectris bridge logged "--flats is None".
+- [export-needs-the-originals-archive](bug-export-needs-the-originals-archive.md): A re-run of a series could not be exported while the archive was away.
+- [false-loss-after-a-kill](bug-false-loss-after-a-kill.md): A bridge that had been killed reported saved frames as missing.
+- [five-members-stop-with-one-down](bug-five-members-stop-with-one-down.md): Five ledger members stopped with one down.
+- [follow-cancels-for-jitter](bug-follow-cancels-for-jitter.md): A followed scan was cancelled for an encoder's jitter.
+- [follower-of-fast-series-starves-others](bug-follower-of-fast-series-starves-others.md): A re-run that followed a fast series starved another scan.
 - [fresh-file-called-changed](bug-fresh-file-called-changed.md): A fresh file was said to have changed.
+- [ignored-trigger-excused-by-rounded-stamps](bug-ignored-trigger-excused-by-rounded-stamps.md): Rounded stamps excused an ignored trigger.
+- [ignored-trigger-hidden-by-speed-ripple](bug-ignored-trigger-hidden-by-speed-ripple.md): A ripple in the stage's speed hid an ignored trigger.
+- [large-ledger-cannot-be-backed-up](bug-large-ledger-cannot-be-backed-up.md): A large etcd ledger could not be backed up.
+- [late-flat-hides-series-backlog](bug-late-flat-hides-series-backlog.md): A series' late flat freed a backlog that made another scan late.
 - [link-to-a-volume-opens-the-series](bug-link-to-a-volume-opens-the-series.md): The page's link to one volume opened the whole series.
+- [loss-stops-rerun-of-series](bug-loss-stops-rerun-of-series.md): A loss in a series stopped all of a re-run.
+- [lost-darks-taken-as-zero](bug-lost-darks-taken-as-zero.md): A scan that had lost its darks got a dark level of zero.
+- [lost-manifest-advises-a-rerun](bug-lost-manifest-advises-a-rerun.md): A scan without a manifest advised a re-run that is refused.
+- [new-rights-taken-for-a-change](bug-new-rights-taken-for-a-change.md): New rights or times were taken for new contents.
 - [old-spool-drops-previous-darks](bug-old-spool-drops-previous-darks.md): A scan in a spool of 0.7.0 got a dark level of zero.
+- [operators-links-and-token](bug-operators-links-and-token.md): The operator's links could not be ended, and its token went to the stores.
+- [page-hid-a-volumes-warnings](bug-page-hid-a-volumes-warnings.md): The page hid a volume's warnings.
+- [page-of-a-series-without-volumes](bug-page-of-a-series-without-volumes.md): A series without volumes could not be shown.
+- [page-swept-volume-0](bug-page-swept-volume-0.md): The page swept volume 0.
 - [probe-divides-by-zero](bug-probe-divides-by-zero.md): A worker's probe could divide by zero.
+- [rebuild-misses-details](bug-rebuild-misses-details.md): Six lesser faults of `rebuild`.
+- [recorded-windows-refuse-flags](bug-recorded-windows-refuse-flags.md): A series' file refused flags that 0.9.0 took.
+- [rerun-of-a-stalled-series-never-ended](bug-rerun-of-a-stalled-series-never-ended.md): The advised re-run of a stalled series never ended.
+- [rerun-volume-recipe-changes](bug-rerun-volume-recipe-changes.md): The recipe of a re-run's volume changed with its original.
+- [restarted-bridge-reports-a-lost-scan](bug-restarted-bridge-reports-a-lost-scan.md): A restarted bridge reported a scan as lost that it had saved.
+- [restore-hides-missed-events](bug-restore-hides-missed-events.md): After a restore, readers skipped events unawares.
+- [restore-revives-revoked-token](bug-restore-revives-revoked-token.md): A restore brought a revoked token back.
+- [restore-shuts-out-rejoined-stores](bug-restore-shuts-out-rejoined-stores.md): A restore shut out stores that held data.
+- [restored-scans-are-cleared-wrongly](bug-restored-scans-are-cleared-wrongly.md): Restored scans were leased too soon, or not at all.
+- [scan-missed-before-the-first-frame](bug-scan-missed-before-the-first-frame.md): A pvAccess bridge missed a scan before its first frame, "with no loss".
+- [selected-part-gets-other-angles](bug-selected-part-gets-other-angles.md): `--select` cut a plan that was not for the whole stack.
+- [series-passes-for-a-scan](bug-series-passes-for-a-scan.md): A series passed for a scan.
+- [series-warns-only-of-flats](bug-series-warns-only-of-flats.md): An incomplete series warned of its flats, and not of its projections.
+- [series-without-manifest](bug-series-without-manifest.md): A series without its own manifest gave nothing.
+- [sketches-held-up-the-cuts](bug-sketches-held-up-the-cuts.md): A running scan without a centre got no cuts.
+- [stack-cannot-correct-to-a-smaller-overlap](bug-stack-cannot-correct-to-a-smaller-overlap.md): A stack's height could not be corrected to a much smaller overlap.
+- [stack-skips-its-check-beside-unlit-rows](bug-stack-skips-its-check-beside-unlit-rows.md): A stack's offset went unchecked beside unlit rows.
+- [sweep-forgot-the-rows](bug-sweep-forgot-the-rows.md): A sweep forgot a re-run's rows.
+- [takeover-forgets-a-surplus](bug-takeover-forgets-a-surplus.md): A takeover forgot that a series had outrun its rate.
+- [thinned-rerun-loses-its-centre](bug-thinned-rerun-loses-its-centre.md): A re-run of every 30th projection got a worse centre.
+- [time-steps-assumed-to-begin-again](bug-time-steps-assumed-to-begin-again.md): A series' time steps were assumed to begin again.
+- [unreadable-volume-looked-sound](bug-unreadable-volume-looked-sound.md): A volume that could not be read looked sound.
+- [watch-mixes-a-paused-retake](bug-watch-mixes-a-paused-retake.md): `watch` sent a half retaken scan.

@@ -28,6 +28,8 @@ The [further entries](#further-entries) tell of those that are fixed. These are 
 | `rebuild` leaves out a frame if another store had answered 503 for other pixels in its place | Fixed only where one store saw both |
 | Five ledger members wait for all of three that were down at once | Fixed only for restarts in turn |
 | A new leader forgets which scans overran their forecasts | Fixed only for a surplus of frames |
+| A ripple in the stage's speed hides an ignored trigger from the pvAccess bridge | Fixed only for slow ripples |
+| Late stamps that catch up slowly are taken for an ignored trigger | Not fixed. The fix above makes it a little likelier |
 
 ## Changed checks
 

@@ -12,6 +12,8 @@ Found by a model testing the detectors' interfaces from outside. Its script is `
 - Once another sender's frame has refused one of its own, it adds no more.
 - It holds a frame that could complete the scan for a second, or three frame intervals, and lets later calls for saved slots go first. That stops a retake that begins with the missing frames, as when the stage turns back.
 
+The first form of the hold failed now and then: the joiner took its count from a status that lags, and asking for the last projection refreshed that only if the leader did not know it. The leader now looks for saved frames whenever a sender joins.
+
 No frame of a single acquisition is ever refused, in any order, from any number of senders.
 
 **What is left.** The script's second sender sends exactly the missing frames, and stops. With the first acquisition's pixels, the same calls are a resumption that 0.9.0's manual allows ("any frame, in any order").
@@ -28,4 +30,4 @@ So no rule on the calls can refuse the one and accept the other. A sender that b
 
 **Cost.** Joining an unfinished scan takes three more requests, and up to three acknowledgements in turn. A resumed scan's last frame waits for 1 to 10 s, unless a saved projection has matched by then.
 
-**Test.** `tests/detector/test_two_senders.py`.
+**Test.** `tests/detector/test_two_senders.py`, and `tests/coordinator/test_joining_senders.py` for the count. Two tries at forcing a stale count on real nodes passed without the fix.

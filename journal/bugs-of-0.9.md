@@ -37,6 +37,15 @@ A model that wrote none of them read every change to the checks of a298c45c, up 
 It has two doubts left. The checker permits a declaration but does not require one, and the open bugs' shared scripts do not fail the run when they pass.
 It has not read the later changes: five tests of the page, and those of roles and of the OpenAPI document.
 
+## What is not verified
+
+- The full CI passed in a clean clone of 40737e31. The one later fix, 80ddc81a, had lint and 1,858 of its 1,870 related tests.
+- 185 of the 188 scripts passed, on d77c41de or d53b558f. That run had no `--control`.
+- Some new tests were never seen to fail: several of series, and those of scratch files, failed mends and restored links.
+- These open bugs have no expected failure: A35, A63, the rest of A17 and A25, A59 on two cores, and audits that repeat while a rack is full.
+- After the review, lines also changed in `checker/judge/copies.py`, and in `table.py` and `conftest.py` of `tests/known_issues`. The system tests of drains, rebuilding and sectors only gained lines.
+- The engine is still `fourier-8`, yet a row with a stuck pixel and late ring removal gets other bytes than in 0.9.0. That calls for a new version, under which 0.9.0's scans must still finish. CI skips the rolling upgrade under load.
+
 ## Leads
 
 These come from reading, or were seen once.

@@ -10,6 +10,7 @@ from slicefarm.engine.center.mirror import FIXED_ONE
 _DIMMER, _PLAINER, _MOST_PROBES = round(FIXED_ONE * math.log(5)), 5, 48
 _TYPICAL_SHARES = 0.146, 0.309, 0.472, 0.691, 0.882
 """Of the scan. They are uneven, so that bad frames at regular intervals cannot hit them all."""
+_OPAQUE, _DEEPEST, _LEAST_OPAQUE_SHARE = 6, 2, 0.002
 
 
 def probes(count: int, widely: bool = False) -> set[int]:
@@ -31,3 +32,18 @@ def bad_frames(count: int, read: list[int], rows: list[np.ndarray], widely: bool
     bad = (clearest < usual[0] - _DIMMER * len(rows)) | (contrast * _PLAINER < usual[1])
     around = np.array([[-1, *read[:-1]], read, [*read[1:], count]]).T[bad].tolist()
     return tuple(sorted({k for before, own, after in around for k in (range(before + 1, after) if widely else [own])}))
+
+
+def has_opaque_part(lines: np.ndarray) -> bool:
+    """The logarithm of next to no counts is wild noise, which outweighs everything else."""
+    return bool((lines < _bright(lines) - _OPAQUE).mean() > _LEAST_OPAQUE_SHARE)
+
+
+def tamed(lines: np.ndarray) -> np.ndarray:
+    """Of ln T, (frame, row, column). Only the outline of what is opaque is left."""
+    return np.asarray(np.maximum(lines, _bright(lines) - _DEEPEST))
+
+
+def _bright(lines: np.ndarray) -> np.float32:
+    some = np.sort(lines[..., :: lines.shape[-1] // 32 + 1], axis=None)
+    return np.float32(some[len(some) * 3 // 4])

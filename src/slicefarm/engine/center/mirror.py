@@ -118,12 +118,18 @@ def powers_about(lines: np.ndarray, center: float, blur: int) -> Powers:
 
 def misfits(lines: np.ndarray, blur: int, pairings: np.ndarray) -> np.ndarray:
     """The variance of a blurred line less its opposite's mirror image, about half of each of these columns."""
+    return misfits_and_powers(lines, blur, pairings)[0]
+
+
+def misfits_and_powers(lines: np.ndarray, blur: int, pairings: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Also gives what those would be if the two had nothing in common."""
     values = _blurred(np.rint(lines * FIXED_ONE).astype(np.int64), blur)
     values = _in_levels(values - values.sum(axis=-1, keepdims=True) // values.shape[-1])
     products, first, end = (some[pairings - 2 * (blur - 1)] for some in _products(values))
-    power, gaps = _totals((values * values).sum(axis=(0, 1))), _totals(values[0] - values[1])
-    levels = np.square(gaps[:, end] - gaps[:, first]).sum(axis=0) / (end - first)
-    return np.asarray((power[end] - power[first] - 2 * products - levels) / (end - first))
+    squares, totals, count = _totals((values * values).sum(axis=(0, 1))), _totals(values), end - first
+    power, sums = squares[end] - squares[first], totals[..., end] - totals[..., first]
+    misfit = power - 2 * products - np.square(sums[0] - sums[1]).sum(axis=0) / count
+    return misfit / count, (power - np.square(sums).sum(axis=(0, 1)) / count) / count
 
 
 def _in_levels(values: np.ndarray) -> np.ndarray:

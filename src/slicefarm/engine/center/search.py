@@ -18,11 +18,12 @@ from msgspec.structs import replace
 
 from slicefarm.engine.angles import cos_sin
 from slicefarm.engine.center.detail import tested
-from slicefarm.engine.center.looks import bad_frames, looks_of, probes
+from slicefarm.engine.center.looks import bad_frames, has_opaque_part, looks_of, probes, tamed
 from slicefarm.engine.center.mass import mass_match
 from slicefarm.engine.center.matching import BORNE_OUT, ROW_EVIDENCE, Facing, least_blur
 from slicefarm.engine.center.mirror import Match
 from slicefarm.engine.center.outline import by_outline
+from slicefarm.engine.center.review import by_all_directions, by_harmonics
 from slicefarm.engine.center.sharpness import MOST_PROJECTIONS, sharpest
 from slicefarm.engine.center.verdict import SURE_WITHIN, found, no_verdict, rival_of, uncontradicted, verdict
 from slicefarm.engine.center.views import Opposites, meeting_directions
@@ -70,15 +71,19 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     if (count := searched_first(settings)) < settings.angles and (early := _off_middle(settings, read_band, count)):
         return early
     settings, read_band = settings.chosen, reading_chosen(settings, read_band)
-    search, lopsided, rival = _search(settings, read_band, FEW_DIRECTIONS)
+    search, lopsided, rival, is_clear = _search(settings, read_band, FEW_DIRECTIONS)
     if settings.is_full_turn and (lopsided or rival is not None or is_stitched(settings, search.center)):
-        search, lopsided, rival = _search(settings, read_band, MANY_DIRECTIONS)
+        search, lopsided, rival, is_clear = _search(settings, read_band, MANY_DIRECTIONS)
     elif rival is not None:  # With air on both sides of the sample, its centre of mass can tell. If not, slices may.
-        by_mass, _, rival = _search(settings, read_band, FEW_DIRECTIONS, weigh=True)
+        by_mass, _, rival, _ = _search(settings, read_band, FEW_DIRECTIONS, weigh=True)
         if rival is None and (search.doubt or abs(by_mass.center - search.center) > SURE_WITHIN):
             search = by_mass
         elif rival is not None and search.by_row and (center := _by_slices(settings, read_band, search)):
             search, rival = found(center, None), search.center
+    is_doubted = bool(search.doubt) or rival is not None
+    if (is_doubted or not is_clear) and (center := _reviewed(settings, read_band, search, is_doubted)) is not None:
+        reason = f"a closer look gives it, and the boldest details suggest {search.center:.1f}"
+        search, rival = found(center, reason), None
     check_axis(settings, search.center)
     on_that_side = is_stitched(settings, search.center) and lopsided * (2 * search.center - settings.columns) > 0
     if lopsided and not on_that_side and (search.doubt or not search.by_row):
@@ -109,11 +114,13 @@ def _off_middle(settings: ScanSettings, read_band: ReadBand, count: int) -> Cent
         return None
     settings, read_band, count = settings.chosen, reading_chosen(settings, read_band), count - len(skips)
     for directions in (FEW_DIRECTIONS, MANY_DIRECTIONS):
-        search, lopsided, rival = _search(settings, read_band, directions, count=count)
+        search, lopsided, rival, is_clear = _search(settings, read_band, directions, count=count)
         if not (lopsided or rival is not None or is_stitched(settings, search.center)):
             break
     is_off = abs(search.center - (settings.columns - 1) / 2) > CENTRED_WITHIN * settings.columns
     if search.doubt or rival is not None or not (is_off and search.by_row):
+        return None
+    if not is_clear and _reviewed(settings, read_band, search, False, count) is not None:
         return None
     check_axis(settings, search.center)
     return search
@@ -126,8 +133,10 @@ def _search(
     restarts: int = 0,
     weigh: bool = False,
     count: int = 0,
-) -> tuple[CenterSearch, int, float | None]:
-    """Also gives the side that the sample runs off, as `_lopsidedness` does, and a centre that may be right instead.
+    tame: bool = False,
+) -> tuple[CenterSearch, int, float | None, bool]:
+    """Also gives the side that the sample runs off, as `_lopsidedness` does, a centre that may be right instead, and
+    whether what turns mirrors so clearly that it needs no review.
 
     With a `count`, it goes by only so many of the first projections.
     """
@@ -136,7 +145,7 @@ def _search(
     match_of = Facing.best_match if most_directions == FEW_DIRECTIONS else Facing.clearest_match
     too_short = no_verdict(settings.columns, f"the angles are {gap_deg:.0f} degrees short of half a turn")
     if gap_deg > WIDEST_WEIGHED_GAP_DEG:
-        return too_short, 0, None
+        return too_short, 0, None, False
     choices = view_choices(angles_deg, directions, settings.columns)
     first = _spread_over(range(settings.blocks), FIRST_BLOCKS)
     more = _spread_over(
@@ -146,7 +155,7 @@ def _search(
     rows, turning, by_mass = (dict[int, Match]() for _ in range(3))
     weigh |= (is_short := gap_deg > USUAL_GAP_STEPS * 180 / settings.angles)
     weighed = _spread_over(range(len(angles_deg)), WEIGHED_FRAMES * weigh)
-    looks, widely = list[np.ndarray](), EXACT_RESTARTS <= restarts < MOST_RESTARTS
+    looks, opaque, widely = list[np.ndarray](), list[bool](), EXACT_RESTARTS <= restarts < MOST_RESTARTS
     screened = sorted(probes(len(angles_deg), widely).union(*(choice.frames for choice in choices)))
     frames = sorted({*screened, *weighed})
     by_block, by_row = dict[int, dict[int, _Row]](), dict[int, tuple[Match | None, Match | None]]()
@@ -165,6 +174,8 @@ def _search(
             }
             for block in some:
                 lines = fields[block].logarithms(coming.pop(("projections", block)).result())
+                opaque.append(has_opaque_part(lines))
+                lines = tamed(lines) if tame else lines
                 by_block[block] = _averaged_rows(
                     settings, fields[block], lines, choices, screened, weighed, bands[block]
                 )
@@ -195,7 +206,7 @@ def _search(
             bad = bad_frames(len(angles_deg), screened, looks, widely) * (not settings.keep_bad_frames)
             if bad and restarts < MOST_RESTARTS and len(set(np.delete(settings.angles_deg, bad))) > 1:
                 fewer = replace(settings, skip_projections=bad)
-                how = most_directions, restarts + 1, weigh, count and max(2, count - len(bad))
+                how = most_directions, restarts + 1, weigh, count and max(2, count - len(bad)), tame
                 return _search(fewer.chosen, reading_chosen(fewer, read_band), *how)
 
     together = Facing.joined([own.facing for own in seen.values()])
@@ -217,7 +228,7 @@ def _search(
             reason = "it rests on the centre of mass, and the beam beside the sample has changed since the flats"
             search = found(search.center, reason, search.spread, search.by_row)
     elif gap_deg > WIDEST_GAP_DEG:
-        return too_short, 0, None
+        return too_short, 0, None, False
     elif rows:
         search = verdict(list(rows.values()), rows, gap_deg, settings.columns)
     elif joint := match_of(together, JOINT_EVIDENCE):
@@ -243,7 +254,8 @@ def _search(
     if is_open or not (search.doubt or is_weighed):
         search, other = tested(search, *_witnesses(search.center, seen, shifts, rows), is_open)
         rival = other if rival is None else rival
-    return search, _lopsidedness(together.views[choices[-1]][..., together.lit.start : together.lit.stop]), rival
+    lopsided = _lopsidedness(together.views[choices[-1]][..., together.lit.start : together.lit.stop])
+    return search, lopsided, rival, turns_clearly and rival is None and not any(opaque)
 
 
 def _witnesses(
@@ -275,7 +287,43 @@ def _by_slices(settings: ScanSettings, read_band: ReadBand, search: CenterSearch
     return None if best is None else best - shift
 
 
-def _shift(settings: ScanSettings, row: int) -> float:
+def _reviewed(settings: ScanSettings, read_band: ReadBand, search: CenterSearch, is_doubted: bool, count: int = 0) -> float | None:
+    """Another centre, if a block of rows that agreed with the search's plainly shows it all through the scan."""
+    angles_deg = settings.angles_deg[: count or None]
+    by_row = search.by_row or {settings.rows // 2: search.center}
+    rows = _rows_of(settings, min(by_row, key=lambda row: (abs(by_row[row] - search.center), row)) // BLOCK_ROWS)
+    turned_deg = [angle - angles_deg[0] for angle in angles_deg]  # So that the directions are in the order of time.
+    directions, _ = meeting_directions(turned_deg, MANY_DIRECTIONS)
+    opposites = Opposites(turned_deg, directions, 2) if settings.is_full_turn else None
+    frames = sorted(opposites.frames) if opposites else _spread_over(range(len(angles_deg)), 2 * MOST_FRAMES)
+    field = _field_of(settings, {kind: read_band(kind, some, rows) for kind, some in _exposures(settings).items()}, rows)
+    group, lit = _lit_part(field, np.arange(len(rows)))
+    logarithms = field.logarithms(read_band("projections", frames, rows))[..., lit.start : lit.stop]
+    lines = _mean(logarithms[:, row] for row in group).astype(np.float64)
+    shift = _shift(settings, rows.start + int(group.sum()) / len(group)) - lit.start
+    if opposites:
+        views = opposites.views(dict(zip(frames, lines, strict=True)))
+        other = by_all_directions(views, search.center + shift, is_doubted)
+    else:
+        other = by_harmonics(np.take(angles_deg, frames), lines, search.center + shift)
+    if other is not None:
+        return other - shift
+    return _by_outlines(settings, read_band, search.center, count) if has_opaque_part(logarithms) else None
+
+
+def _by_outlines(settings: ScanSettings, read_band: ReadBand, center: float, count: int) -> float | None:
+    """Another centre, if a search that ignores the inside of what is opaque is sure of it.
+
+    Views that lack the opaque part may pass for flats. So in a second try, every frame is kept."""
+    directions = MANY_DIRECTIONS if settings.is_full_turn else FEW_DIRECTIONS
+    for own in (settings, replace(settings, keep_bad_frames=True)):
+        search, _, rival, _ = _search(own, read_band, directions, count=count, tame=True)
+        if not search.doubt and rival is None:
+            return search.center if abs(search.center - center) > SURE_WITHIN else None
+    return None
+
+
+def _shift(settings: ScanSettings, row: float) -> float:
     """How far a tilted axis is from its centre in this row."""
     cos, sin = map(float, cos_sin(np.array(float(settings.tilt_deg))))
     return (row - (settings.rows - 1) / 2) * sin / cos
@@ -334,12 +382,9 @@ def _averaged_rows(
 ) -> dict[int, _Row]:
     """By the middle row of each group."""
     viewed, frames = sorted({frame for choice in choices for frame in choice.frames}), sorted({*screened, *weighed})
-    spans, beams = field.lit(), field.beams()
-    groups = {}
+    groups, beams = {}, field.beams()
     for group in np.array_split(np.arange(len(rows)), math.ceil(len(rows) / math.ceil(settings.rows / 4))):
-        group = group[beams[group] >= SHADED * beams[group].max()]
-        lit = range(max(spans[row].start for row in group), min(spans[row].stop for row in group))
-        lit = lit if 2 * len(lit) > len(spans[group[0]]) else spans[group[0]]
+        group, lit = _lit_part(field, group)
         # The median drops narrow stripes, each of which is its own mirror image.
         averages = running_median(_mean(lines[:, row] for row in group), min(2, settings.columns // 32))
         looks = looks_of(averages[np.searchsorted(frames, screened)])
@@ -347,6 +392,14 @@ def _averaged_rows(
         by_mass = mass_match(np.take(settings.angles_deg, weighed), averages[np.searchsorted(frames, weighed)], lit)
         groups[rows[group[len(group) // 2]]] = _Row(facing, beams[group].max(), by_mass, looks)
     return groups
+
+
+def _lit_part(field: FlatField, group: np.ndarray) -> tuple[np.ndarray, range]:
+    """Those of these rows that get the beam, and their common columns."""
+    spans, beams = field.lit(), field.beams()
+    group = group[beams[group] >= SHADED * beams[group].max()]
+    lit = range(max(spans[row].start for row in group), min(spans[row].stop for row in group))
+    return group, lit if 2 * len(lit) > len(spans[group[0]]) else spans[group[0]]
 
 
 def _lopsidedness(views: np.ndarray) -> int:

@@ -1,0 +1,162 @@
+"""Holds a centre against what changes from view to view, all through the scan.
+
+Matching goes by the boldest views, and by all that is in them. But sheets that are seen edge on mirror about many
+columns, and a tube or a stripe mirrors about its own middle. Here whatever stands still has no say, and a centre is
+judged by what it leaves unexplained. About the axis that is only noise.
+
+Lines are ln T. Every sum is of integers or in a fixed order, so the answers are the same on any CPU.
+"""
+
+import math
+
+import numpy as np
+
+from slicefarm.engine.angles import cos_sin
+from slicefarm.engine.center.mirror import FIXED_ONE, logarithm, misfits_and_powers
+from slicefarm.engine.center.verdict import SURE_WITHIN
+
+_LEAST_DIRECTIONS, _LEAST_FRAMES, _LEAST_COLUMNS = 12, 48, 64
+_RIM = 0.03
+"""Of the width. So near an edge, too little overlaps to go by."""
+_WORSE, _FAR_WORSE = 1.5, 3
+"""So many times as much is left unexplained by a centre that is refuted."""
+_NEARLY_EQUAL = 0.01
+"""So much of an overlap's changes may fail to mirror about the axis, beyond the noise."""
+_PLAIN_ODDS = 12
+"""As a logarithm."""
+_WHITE, _SIGMAS = 1.3, 5
+_MOST_BINS, _MOST_WAVES, _SPARE_HARMONICS = 128, 48, 3
+
+
+@np.errstate(all="ignore")
+def by_all_directions(views: np.ndarray, center: float, is_doubted: bool) -> float | None:
+    """Another centre, if a full turn's opposite views, (side, direction, column), mirror plainly better about it."""
+    _, directions, columns = views.shape
+    if directions < _LEAST_DIRECTIONS or columns < _LEAST_COLUMNS:
+        return None
+    changes = views.transpose(0, 2, 1)
+    for steady in (np.ones(directions), np.arange(directions) - (directions - 1) / 2):  # The beam may drift.
+        changes = _without(changes, steady)
+    blurs = max(2, columns // 100), max(4, columns // 40)
+    others = (_likelier(changes.transpose(0, 2, 1), blur, center, is_doubted) for blur in blurs)
+    return next((other for other in others if other is not None), None)
+
+
+def _likelier(changes: np.ndarray, blur: int, center: float, is_doubted: bool) -> float | None:
+    _, directions, columns = changes.shape
+    rim = 2 * (blur + math.ceil(_RIM * columns))
+    pairings = np.arange(rim, 2 * columns - 1 - rim)
+    samples = directions * ((np.minimum(pairings, pairings[::-1]) - 2 * blur) / (1.5 * blur) - 1)
+    misfit, power = misfits_and_powers(changes, blur, pairings)
+    # The finest detail shows how the noise differs from place to place, and the least misfit how much there is.
+    _, noise = misfits_and_powers(np.diff(changes, 2), 1, pairings - 2)
+    allowed = noise * (misfit / noise * (1 + 3 / np.sqrt(samples))).min() + _NEARLY_EQUAL * power
+    odds = samples / 2 * (logarithm(power / allowed) + 1 - misfit / allowed)
+    odds *= (power > allowed) & ~(is_refuted := misfit > _WORSE * allowed)
+    best = int(odds.argmax())
+    while 0 < best < len(odds) - 1 and (step := int(misfit[best - 1 : best + 2].argmin()) - 1):
+        best += step  # Odds lean towards wide overlaps.
+    own, far = np.abs(pairings / 2 - center) <= SURE_WITHIN, np.abs(pairings - pairings[best]) > rim
+    if not (0 < best < len(odds) - 1 and odds[best] > _PLAIN_ODDS + odds[own | far].max(initial=0)):
+        return None
+    beside = misfit.take([best - 4 * blur, best + 4 * blur], mode="clip").min()
+    if samples[best] / 2 * (beside - misfit[best]) / allowed[best] < _PLAIN_ODDS:
+        return None  # An even sample that wobbles only adds a slope, which mirrors about any column.
+    if misfit[best] > _NEARLY_EQUAL * power[best] and not _leaves_noise(changes, pairings[best]):
+        return None
+    is_bold = power[best] > (2 if is_doubted else 10) * allowed[best]
+    if not ((own.any() and is_refuted[own].all()) or (is_bold and (is_doubted or not own.any()))):
+        return None
+    before, least, after = misfit[best - 1 : best + 2]
+    return float(pairings[best] + (before - after) / (before - 2 * least + after) / 2) / 2
+
+
+def _leaves_noise(views: np.ndarray, pairing: int) -> bool:
+    """A tube's wall that wobbles is roughly its own mirror image, but only roughly."""
+    front, back = views[..., max(0, pairing - views.shape[2] + 1) : pairing + 1]
+    left = _without(front - back[:, ::-1], np.ones(front.shape[1]))
+    return bool(2 * _power(left.ravel()) < _WHITE * _power(np.diff(left).ravel()))
+
+
+@np.errstate(all="ignore")
+def by_harmonics(angles_deg: np.ndarray, lines: np.ndarray, center: float) -> float | None:
+    """Another centre, if what turns stays in view and plainly turns about that one. Lines are (projection, column).
+
+    Take a wave of k radians a column. About the axis, the lines' share of its cosine has only even harmonics of the
+    angle, and that of its sine only odd ones. Within the radius R, both end at about k R (Helgason and Ludwig).
+    """
+    if len(lines) < _LEAST_FRAMES or lines.shape[1] < _LEAST_COLUMNS:
+        return None
+    size, order = math.ceil(lines.shape[1] / _MOST_BINS), np.argsort(np.mod(angles_deg, 360), kind="stable")
+    bins = _total(lines[order, : lines.shape[1] // size * size].reshape(len(lines), -1, size))
+    if not (swept := _swept(bins)):
+        return None
+    first, changes, noise = swept
+    places = np.arange(0, changes.shape[1] * size, 1 / 4)  # In columns, from the middle of the first bin.
+    misfit, free = _stray_harmonics(angles_deg[order], changes, places / size)
+    centers, least = places + first * size + (size - 1) / 2, misfit.min()
+    beyond = (misfit - least) / (2 * least / free)  # The square of the standard errors.
+    own = int(np.abs(centers - center).argmin())
+    fits = least < _WHITE * free * noise or _FAR_WORSE * least < misfit[own]
+    fits &= 1 < 3 * misfit.argmin() / len(misfit) < 2
+    best = float(centers[misfit.argmin()])
+    return best if fits and beyond[own] > _SIGMAS * _SIGMAS and abs(best - center) > SURE_WITHIN else None
+
+
+def _swept(lines: np.ndarray) -> tuple[int, np.ndarray, float] | None:
+    """The first bin that the sample reaches, the changes in all those, and their noise. None without steady air beside."""
+    count, edge = lines.shape[1], lines.shape[1] // 16
+    changes = _without(lines.T, np.ones(len(lines))).T
+    air = (np.arange(count) < edge) | (np.arange(count) >= count - edge)
+    for _ in range(2):
+        ramp = np.arange(count) - int(np.flatnonzero(air).sum()) / int(air.sum())
+        for beam in (np.ones(count), ramp):
+            changes = changes - (_total(changes * beam * air) / _power(beam * air))[:, None] * beam
+        # Over some projections the sample adds up faster than noise.
+        noise = _power(np.diff(changes.T, 2)) / 6 / (len(lines) - 2)
+        runs = _total(changes[: len(lines) // 8 * 8].T.reshape(count, 8, -1))
+        moving = np.flatnonzero(_power(runs) > 5 * noise * len(lines))
+        if len(moving) < edge or moving[0] < edge or moving[-1] >= count - edge:
+            return None
+        air = (np.arange(count) < moving[0] - 2) | (np.arange(count) > moving[-1] + 2)
+    return int(moving[0]) - 2, changes[:, ~air], math.fsum(noise[~air])
+
+
+def _stray_harmonics(angles_deg: np.ndarray, changes: np.ndarray, places: np.ndarray) -> tuple[np.ndarray, float]:
+    """Their power about each of these places, and how many times a line's noise that should be."""
+    count, width = changes.shape
+    waves = np.arange(3, min(_MOST_WAVES, width, count // 3))
+    cos, sin = cos_sin(np.outer(waves, np.arange(width)) * (180 / width))
+    whole, shapes = (np.rint(some * FIXED_ONE).astype(np.int64) for some in (changes.T, np.stack([cos, sin])))
+    parts = shapes @ whole / FIXED_ONE**2
+    # The axis may be anywhere in what half a turn sweeps, but is seldom outside its middle third.
+    highest = np.ceil(math.pi * waves * 2 / 3).astype(int) + _SPARE_HARMONICS
+    cos, sin = cos_sin(np.outer(places, waves) * (180 / width))
+    misfit, free = np.zeros(len(places)), 0
+    for parity, (one, other) in enumerate([(cos, sin), (-sin, cos)]):
+        orders = np.arange(2 - parity, highest[-1] + 1, 2)
+        terms = np.stack(cos_sin(np.outer(orders, angles_deg)), axis=1).reshape(-1, count)
+        terms, left = _without(terms, np.ones(count)), parts.copy()
+        for order in np.repeat(orders, 2):
+            term, terms = terms[0], terms[1:]
+            if _power(term) > 1e-6:
+                terms, left[:, highest >= order] = _without(terms, term), _without(left[:, highest >= order], term)
+                free -= int((highest >= order).sum())
+        free += len(waves) * (count - 1)
+        misfit += _total(
+            one * one * _power(left[0]) + 2 * one * other * _total(left[0] * left[1]) + other * other * _power(left[1])
+        )
+    return misfit, free / 2
+
+
+def _without(values: np.ndarray, term: np.ndarray) -> np.ndarray:
+    return np.asarray(values - term * (_total(values * term) / _power(term))[..., None])
+
+
+def _power(values: np.ndarray) -> np.ndarray:
+    return _total(values * values)
+
+
+def _total(values: np.ndarray) -> np.ndarray:
+    """Along the last axis, in order."""
+    return np.asarray(np.cumsum(values, axis=-1)[..., -1])

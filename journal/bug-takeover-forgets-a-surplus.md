@@ -10,6 +10,6 @@
 
 **Cost.** The leader cannot tell when the burst came, so its surplus also gives way to scans that were accepted after it. Coordinators' clocks that differ shift the surplus by as much.
 
-**Not covered.** Other overruns are still forgotten: sums begun again, a late flat's backlog, and a burst that only made up for a late start.
+**Not covered.** Other overruns were forgotten until [a later fix](bug-takeover-forgets-overruns.md): sums begun again, a late flat's backlog, and a burst that only made up for a late start.
 
 **Test.** `test_a_new_leader_knows_whether_a_series_is_ahead_of_its_rate` in `tests/coordinator/test_series_rescues.py`.

@@ -5,6 +5,8 @@ import pytest
 from slicefarm.model.messages.work import Failure, Task
 from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import Stage, settings, worker_report
+from tests.coordinator.test_series_admission import series
+from tests.coordinator.test_series_rescues import send
 
 _ids = itertools.count()
 
@@ -233,3 +235,20 @@ def test_a_long_job_whose_machine_crashed_does_not_keep_the_workers_from_a_live_
     stage.wait(3 if workers > 1 else 16)
     live = stage.accept("h/live", settings())
     assert sum(len(task.rows) for boot in stage.workers for task in stage.tasks(boot) if task.scan_id == live.id) == 64
+
+
+def test_a_series_that_fails_beside_a_silent_worker_gives_way_and_has_its_verdict_once_that_one_is_forgotten():
+    stage = Stage(workers=3, stall_after_s=600)
+    bad = stage.accept("g/bad", series(60, 12, 64, fps=15, window=90))
+    stage.save(bad, ["flats/0"])
+    stage.accept("h/other", settings(12, 64, 20, fps=1, deadline_s=20))
+    del stage.workers["w2"]
+    send(stage, bad, 90, fps=15)
+    volume = bad.open[0]
+    assert not bad.has_overrun
+    fail_row(stage, volume, 3, seconds=1)
+    assert bad.has_overrun
+    fail_row(stage, volume, 3, seconds=100)
+    assert not bad.failed
+    fail_row(stage, volume, 3, seconds=20)
+    assert "MemoryError" in bad.failed[0]

@@ -91,3 +91,36 @@ def test_a_new_leader_knows_whether_a_series_is_ahead_of_its_rate(stage, fps, gi
     send(stage, fast, 4 * fps, 4 * fps)  # It learns of them all before its first tick.
     stage.wait(1)
     assert bool(fast.gives_way_to) == gives_way and fast.arrival.due < 90
+
+
+@pytest.mark.parametrize("is_seen_before", [True, False])
+def test_a_late_flats_backlog_still_gives_way_after_a_takeover(stage, is_seen_before):
+    request, scan_ids = stage.farm.accepting.scan_requested, ("a" * 16, "b" * 16)
+    request("g/held", series(600, 12, 256, fps=15, window=90, deadline_s=12), scan_ids[0], stage.farm.unix_s)
+    send(stage, held := stage.farm.catalog.open[scan_ids[0]], 600, fps=15)
+    request("h/other", settings(12, 256, 200, fps=100, deadline_s=18), scan_ids[1], stage.farm.unix_s)
+    if is_seen_before:
+        stage.save(held, ["flats/0"])
+    stage.settle()
+    stage.fail_over()
+    held, other = (stage.farm.catalog.open[scan_id] for scan_id in scan_ids)
+    stage.save(held, ["flats/0"])
+    stage.save(other)
+    send(stage, held, 600, fps=600)
+    send(stage, held, 90, fps=15)
+    assert other.rescue < held.rescue
+
+
+@pytest.mark.parametrize(("fps_before", "fps_after", "overruns"), [(10, 10, False), (2, 10, False), (10, 2, True)])
+def test_a_new_leader_knows_whether_a_series_lost_time_since_a_scan_was_accepted(
+    stage, fps_before, fps_after, overruns
+):
+    slow = stage.accept("g/slow", series(300, 12, 256, fps=10, window=90))
+    stage.save(slow, ["flats/0"])
+    send(stage, slow, 5 * fps_before, fps_before)
+    stage.accept("h/other", settings(12, 256, 20, fps=1, deadline_s=20))
+    send(stage, slow, 6 * fps_after, fps_after)
+    stage.settle()
+    stage.fail_over()
+    stage.wait(2)
+    assert stage.farm.catalog.open[slow.id].has_overrun == overruns

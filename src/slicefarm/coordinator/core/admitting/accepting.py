@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from slicefarm.coordinator.core.admitting.admission import Admission
 from slicefarm.coordinator.core.admitting.queueing import Place, take_order, take_place
+from slicefarm.coordinator.core.admitting.rescuing import record_overruns
 from slicefarm.coordinator.core.admitting.reservations import reserved_in
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.fleet import Fleet
@@ -122,6 +123,7 @@ class Accepting:
         self._tails.about_to_accept(scan)
         for other in take_place(scan, place, self._catalog):
             self._let_pass(other, scan)
+        record_overruns(self._catalog.active(), self._catalog)
         self._logbook.scan_accepted(scan.name)
         self._notes.add("scan_accepted", f"Accepting scan {scan.name!r}, with the id {scan.id}.", scan=scan.name)
         if not scan.origin:  # A re-run gets no rows until it is settled.

@@ -45,6 +45,7 @@ class Rescuing:
         self._next_s = fleet.now_s + _EVERY_S + _S_A_SCAN * len(queue) + _S_A_WORKER * len(fleet.workers)
         for scan in self._catalog.open.values():
             scan.rescue = math.inf
+        record_overruns(queue, self._catalog)
         for engine in {scan.header.engine for scan in queue}:
             self._rescue([scan for scan in queue if scan.header.engine == engine], before)
         for scan in self._rescued - before:
@@ -100,14 +101,24 @@ def _left_s(scan: Queued) -> float:
     return 0 if scan.volumes_due else lacking / scan.declared.fps
 
 
+def record_overruns(queue: list[Queued], catalog: Catalog) -> None:
+    """In the headers. A series that a missing flat holds up counts already, since that may come while nobody leads."""
+    for place, scan in enumerate(queue):
+        is_held_up = isinstance(scan, Series) and scan.is_cold and not scan.paced_by.declared.flats_last
+        at_s = max(scan.overran_s, scan.arrival.outran_s)
+        if is_held_up or at_s > -math.inf:
+            unaware = [later for later in queue[place + 1 :] if is_held_up or later.arrival.began_s < at_s]
+            if (number := max((later.header.number for later in unaware), default=0)) > scan.header.overran_after:
+                catalog.change_header(scan, overran_after=number)
+
+
 def _overrun(queue: list[Queued]) -> set[Queued]:
     """Those that have more work, or have it at another time, than when some later one was admitted."""
-    overrun, admitted_s = set[Queued](), math.inf
+    overrun, first = set[Queued](), math.inf
     for scan in reversed(queue):
-        has_later = admitted_s < math.inf
-        if max(scan.overran_s, scan.arrival.outran_s) > admitted_s or (has_later and is_wider_than_guessed(scan)):
+        if first <= scan.header.overran_after or (first < math.inf and is_wider_than_guessed(scan)):
             overrun.add(scan)
-        admitted_s = min(admitted_s, scan.arrival.began_s)
+        first = min(first, scan.header.number)
     return overrun
 
 

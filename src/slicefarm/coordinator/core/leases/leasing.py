@@ -244,6 +244,7 @@ class Leasing:
         scan.searchers.pop(worker.report.boot, None)
         name = worker.report.name
         if scan.failures.add(name, failure, scan.unpublished, self._able_names(scan), self._fleet.now_s):
+            scan.queued.overran_s = self._fleet.now_s
             self._counters["failed_tasks"] += 1
             text = f"{failure.task} of {scan.name!r} failed on {name!r}: {failure.error}"
             self._notes.add("task_failed", text, logging.WARNING, scan=scan.name, worker=name)

@@ -74,7 +74,6 @@ OPEN_BUGS = {
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
     ],
     "Accepted scans can be late": [
-        Plain("test_overruns.py::test_a_late_flats_backlog_still_gives_way_after_a_takeover"),
         Plain("test_operating.py::test_an_upgrade_of_half_the_workers_makes_no_scan_late"),
         Plain(
             "test_long_runs.py::test_a_fast_series_on_four_shared_cores_keeps_up_at_the_least_stride_that_is_accepted"

@@ -125,3 +125,9 @@ def test_a_slow_series_does_not_keep_a_small_scan_out(stride):
     save(stage, stage.accept("g/a", series(1800, 300, 512, fps=1, window=600, stride=stride)), 2)
     stage.wait(2)
     assert stage.accept("h/small", settings(6, 32, 60))
+
+
+def test_a_series_that_is_too_much_for_starved_stores_is_refused_by_name():
+    stage = Stage(workers=4)
+    stage.farm.fleet.meters.cores_probed(0.05, 1)
+    assert refusal(stage, "g/a", series(10))["resource"] == "stores"

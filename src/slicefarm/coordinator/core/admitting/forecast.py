@@ -208,7 +208,7 @@ class Forecast:
         lag_s = max(ages_s.max(), flow.finish_s - timetable.last_end_s, self.unseen_s[: _step_at(end_s) + 1].max())
         # A late frame leaves all of a volume for its end. That takes the place of the part which is always left.
         one = Forecast.idle().then(replace(demand, timetable=None, acquiring_s=0, saved=1, computed=0, returned=0))
-        summing_s, late_s = max(computing_s, *demand.fetching.values()), (1 - demand.early) * computing_s
+        summing_s, late_s = max([computing_s, *demand.fetching.values()]), (1 - demand.early) * computing_s
         left_s = max(summing_s - timetable.window_s, late_s, *demand.returning.values())
         tail_s = max(lag_s, one.tail_s, lag_s + one.tail_s - max(left_s, timetable.growing * late_s))
         wanted = np.where(passed < _WHOLE, demand.open_volumes * demand.sums, 0.0)

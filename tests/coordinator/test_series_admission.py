@@ -128,6 +128,6 @@ def test_a_slow_series_does_not_keep_a_small_scan_out(stride):
 
 
 def test_a_series_that_is_too_much_for_starved_stores_is_refused_by_name():
-    stage = Stage(workers=4)
+    stage = Stage(workers=4, store_speed=1)
     stage.farm.fleet.meters.cores_probed(0.05, 1)
     assert refusal(stage, "g/a", series(10))["resource"] == "stores"

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.model.changes import Nodes
 from slicefarm.model.messages.stores import StoreReport
-from tests.coordinator.stage import Stage, config
+from tests.coordinator.stage import Stage, config, settings
 
 
 def file_with(name="", **changed):
@@ -67,3 +67,18 @@ def test_a_moved_stores_old_process_is_named_and_does_not_speak_for_it():
     assert stage.farm.fleet.stores["s0"].report.boot == "1" and "moved_store_runs" in codes(stage)
     stage.wait(4)
     assert "moved_store_runs" not in codes(stage)
+
+
+def test_a_slice_that_was_saved_before_its_store_moved_is_saved_again():
+    stage = lead_with(Stage(), file_with())
+    stage.save(scan := stage.accept("g/a", settings()))
+    join(stage, "s0", file_with("s0", port=99))
+    stage.result("w0", scan, 0, holders=("s0", "s1"))
+    assert not scan.published(0)
+    stage.result("w0", scan, 1, holders=("s1", "s2"), members="")
+    stage.wait(10)
+    stage.result("w0", scan, 0, holders=("s0", "s1"), members="")
+    assert scan.published(1) and not scan.published(0)
+    stage.result("w0", scan, 0, holders=("s0", "s1"), members=stage.farm.fleet.members.digest)
+    stage.result("w0", scan, 2, holders=("s0", "s1"))  # As from a worker of 0.9.0.
+    assert scan.published(0) and scan.published(2)

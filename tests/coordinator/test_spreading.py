@@ -130,3 +130,14 @@ async def test_racks_that_can_never_get_even_are_left_in_peace():
     await asyncio.sleep(20)
     assert max(world.fills()) - min(world.fills()) > 0.1
     assert world.disks.calls["list_blobs"] == calls["list_blobs"] and not calls["copy"]
+
+
+@in_no_time
+async def test_a_running_scans_frame_that_lost_its_slot_leaves_stores_that_hold_nothing_else():
+    world = await world_of(stores=4, stall_after_s=600)
+    scan = world.open()
+    await world.come_to_rest()
+    world.farm.frames.seen(scan, {"flats/0": Record("d1", holders := world.write(scan, "flats/0"))})
+    (held := world.disks.held[min(world.disks.members.keys() - holders)][scan.id]).add("flats.0.d2")
+    await world.until(lambda: "flats.0.d2" not in held, within_s=20)
+    assert scan.header.phase == "active" and world.copies() == {2}

@@ -6,14 +6,12 @@ import shutil
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.upkeep.room import Purpose
-from slicefarm.model.changes import Nodes
 from slicefarm.model.errors import Problem
 from tests.coordinator.stage import Stage, settings
 from tests.coordinator.test_reservations import stalled, wait_long
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.system.scans import random_scan
 from tests.system.test_retention import blobs_on
-from tests.system.test_reviving import retaken_frame_after_a_rebuild
 from tests.system.test_tombstones import delete, running
 from tests.waiting import eventually
 
@@ -60,21 +58,3 @@ def test_a_deleted_scan_leaves_two_old_disks_by_itself(tmp_path):
         eventually(lambda: not blobs_on(farm) or "unconfirmed_deletions" in farm.get("/v1/cluster").text)
         with the_bug():
             eventually(lambda: not blobs_on(farm), patience_s=3)
-
-
-@open_bug
-def test_a_slice_that_was_saved_before_its_store_moved_is_saved_again():
-    stage = Stage()
-    stage.save(scan := stage.accept("g/a", settings()))
-    moved = replace(stage.farm.fleet.members["s0"], port=99, data_dir="new")
-    stage.farm.enrolling.joining_requested(Nodes(stores=[moved]), stage.farm.roll_call)
-    stage.result("w0", scan, 0, holders=("s0", "s1"))
-    with the_bug():
-        assert not scan.published(0)
-
-
-@open_bug
-def test_a_rebuild_knows_a_frame_whose_rival_got_503_from_another_store(tmp_path):
-    is_back = retaken_frame_after_a_rebuild(tmp_path / "farm", "store-1")
-    with the_bug():
-        assert is_back

@@ -1,5 +1,7 @@
+import errno
 import random
 import shutil
+from unittest.mock import Mock
 
 import pytest
 
@@ -86,3 +88,16 @@ def test_a_draft_whose_bytes_are_gone_is_never_committed(disk, draft, tmp_path, 
         Draft.commit({draft: Ends(NAME, BLOB[:30], BLOB[700_000:])})
     assert disk.names("5c") == set(OTHER)
     assert not disk.complaints.recent
+
+
+def test_a_draft_that_a_failed_write_has_cost_its_room_cannot_write_into_a_later_ones(tmp_path, monkeypatch):
+    disk = restarted(tmp_path)
+    Draft.append({(lost := Draft(disk, "5c", 2_000_000)): BLOB[30:700_000]})
+    with monkeypatch.context() as patch, pytest.raises(Problem):
+        patch.setattr("slicefarm.store._native.append", Mock(side_effect=OSError(errno.ENOSPC, "Full")))
+        disk.write("5c", OTHER)
+    disk.names("5c")
+    Draft.append({(later := Draft(disk, "5c", 2_000_000)): bytes(800_000)})
+    with pytest.raises(Problem, match="gone"):
+        Draft.commit({lost: Ends(NAME, BLOB[:30], BLOB[700_000:])})
+    assert later.read_at(800_000, 0) == bytes(800_000)

@@ -1,9 +1,12 @@
-"""When workers may go on with a scan that a backup of the ledger caught on its way."""
+"""What becomes of a scan that a backup of the ledger caught on its way, before the rebuild."""
 
 import signal
 
+import pytest
+
+from tests.system import test_series as many
 from tests.system.commands import succeeds
-from tests.system.farm import scan_path
+from tests.system.farm import problem_code, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_rebuilding import lose_ledger, running
 from tests.waiting import eventually
@@ -42,3 +45,62 @@ def test_after_a_rebuild_an_unfinished_scan_needs_the_archive_no_more(tmp_path):
         farm.open(scan)
         farm.send(scan, scan.slots[-1:])
         farm.check(scan)
+
+
+def at_rest(farm):
+    eventually(lambda: not farm.cluster()["audits_pending"])
+
+
+def has_projection(farm, scan, index):
+    reply = farm.ask("GET", f"{scan_path(scan.name)}/projections/{index}")
+    return reply.content == scan.frames["projections"][index].tobytes()
+
+
+@pytest.mark.parametrize("ending", ["cancel a scan", "cancel a series", "finish"])
+def test_ending_it_costs_no_frame_that_was_saved_after_the_backup(tmp_path, ending):
+    scan = random_scan(angles=40) if ending == "cancel a scan" else many.random_series(40)
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        many.begin(farm, scan)
+        many.send(farm, scan, range(12))
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        many.send(farm, scan, range(12, 30))
+
+    lose_ledger(folder, backup)
+    with running(folder, coordinators=1) as farm:
+        if ending == "finish":
+            assert problem_code(many.finish(farm, scan, 12), 409) == "conflict"
+        else:
+            farm.kill("store-1")
+            assert farm.http.post(f"{farm.endpoints[0]}{scan_path(scan.name)}/cancel").status_code in (200, 503)
+            farm.restart("store-1")
+            assert farm.ask("POST", f"{scan_path(scan.name)}/cancel").json()["state"] == "cancelled"
+        at_rest(farm)
+        succeeds("rebuild", "--cluster", farm.file)
+        assert all(has_projection(farm, scan, index) for index in range(30))
+
+
+@pytest.mark.parametrize("is_rebuilt_between", [False, True])
+def test_an_end_that_a_series_has_gone_past_does_not_return_with_a_second_loss(tmp_path, is_rebuilt_between):
+    series = many.random_series(40)
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        many.begin(farm, series)
+        many.send(farm, series, range(1, 12))
+        farm.wait(series, "stalled")
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        assert many.finish(farm, series, 12).ok
+        at_rest(farm)
+
+    lose_ledger(folder, backup)
+    with running(folder, coordinators=1) as farm:
+        farm.ingest = farm.declare(series).json()["ingest"]
+        many.send(farm, series, range(12, 30))
+        eventually(lambda: has_projection(farm, series, 29))
+        if is_rebuilt_between:
+            succeeds("rebuild", "--cluster", farm.file)
+        farm.check(many.volume(series, 1))
+        at_rest(farm)
+
+    lose_ledger(folder, None)
+    with running(folder, coordinators=1) as farm:
+        succeeds("rebuild", "--cluster", farm.file)
+        assert all(has_projection(farm, series, index) for index in range(1, 30))

@@ -145,8 +145,9 @@ def test_a_scan_of_an_earlier_release_is_declared_by_an_audit_and_returns_althou
             farm.check(scan)
 
 
-def retaken_frame_after_a_rebuild(folder, second_store):
-    """Its first pixels got 503 from store-0. Returns whether the acknowledged ones are back."""
+@pytest.mark.parametrize("second_store", ["store-0", "store-1"])
+def test_a_frame_that_got_503_does_not_hide_the_one_that_was_acknowledged_in_its_place(tmp_path, second_store):
+    folder = tmp_path / "farm"
     scan = random_scan()
     with running(folder, coordinators=1) as farm:
         farm.open(scan)
@@ -156,14 +157,11 @@ def retaken_frame_after_a_rebuild(folder, second_store):
         path = f"{scan_path(scan.name)}/flats/0"
         assert farm.http.put(first + path, scan.frames["flats"][1].tobytes()).status_code == 503
         eventually(lambda: any(copy.name.startswith("flats.0.") for copy in copies_in(folder / "store-0")))
-        farm.restart("store-1")
+        farm.kill("store-0")  # So only its disk knows of those pixels.
+        for store in ("store-0", "store-1"):
+            farm.restart(store)
         assert farm.put(scan, "flats", 0).ok
     lose_ledger(folder, None)
     with running(folder, coordinators=1) as farm:
-        left, reply = rebuild(farm)["left"], farm.ask("GET", path)
-        assert reply.content == scan.frames["flats"][0].tobytes() if reply.ok else "flats/0" in str(left)
-        return reply.ok
-
-
-def test_a_frame_that_got_503_does_not_hide_the_one_that_was_acknowledged_in_its_place(tmp_path):
-    assert retaken_frame_after_a_rebuild(tmp_path / "farm", "store-0")
+        assert rebuild(farm)["left"] == {}
+        assert farm.get(path).content == scan.frames["flats"][0].tobytes()

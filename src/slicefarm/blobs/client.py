@@ -48,6 +48,7 @@ _PROBE_GRACE_S = 2.0
 _ARCHIVE_TIMEOUT_S = _LONG_LIST_TIMEOUT_S = 30.0
 _SLOWEST_BYTES_PER_S = 20e3
 """Hedging deals with slow peers. Timeouts only end requests that nobody is left to hedge, and no upload that moves."""
+_HAS_RIVALS = msgspec.msgpack.encode(True)
 
 
 class Stores:
@@ -82,10 +83,10 @@ class Stores:
         """How many times the usual amount it has under way, as the coordinator last said. It is at least 1."""
         return self.crowded.get(store, 1)
 
-    async def put_copy(self, store: str, scan_id: str, batch: BlobBatch, patient: bool = False) -> None:
-        """One that is `patient` gives up only on silence."""
-        answer = await self.put(store, f"/copies/{scan_id}/{batch.label}", batch.body, patient=patient)
-        _decoded(store, answer, type(None))  # Whatever else has taken the store's address has synced nothing.
+    async def put_copy(self, store: str, scan_id: str, batch: BlobBatch, patient: bool = False) -> bool:
+        """Returns whether it has other pixels for any of these frames. A `patient` one gives up only on silence."""
+        answer = await self.put(store, f"/copies/{scan_id}/{batch.label}?rivals", batch.body, patient=patient)
+        return answer == _HAS_RIVALS or bool(_decoded(store, answer, type(None)))  # Anything else has synced nothing.
 
     async def put_two_copies(
         self, store: str, scan_id: str, batch: BlobBatch, priority: Priority = Priority.BULK

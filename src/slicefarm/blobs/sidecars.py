@@ -16,8 +16,18 @@ T = TypeVar("T")
 _KEY = "sidecar"
 
 
-def pack_declaration(declaration: Declaration) -> BlobBatch:
-    return pack_manifest({_KEY: msgspec.msgpack.encode(declaration)}, declaration.slot)[1]
+def pack_declaration(declaration: Declaration, replacing: str | None = None) -> BlobBatch:
+    number = max(declaration.least_number, _number_of(replacing) + 1 if replacing else 0)
+    return pack_manifest({_KEY: msgspec.msgpack.encode(declaration)}, f"declaration/{number}")[1]
+
+
+def latest_declaration(holders: Mapping[str, list[str]]) -> str | None:
+    """Among these blobs. In a tie, it is the one that an audit keeps."""
+    return max(holders, key=lambda blob: (_number_of(blob), len(holders[blob]), blob), default=None)
+
+
+def _number_of(blob: str) -> int:
+    return int(blob.split(".")[1])
 
 
 def pack_records(kind: SidecarKind, records: Mapping[str, Record]) -> BlobBatch:

@@ -1,6 +1,6 @@
 """Small blobs that lie beside the frames of a scan until it has a manifest. They say what a frame's name does not.
 
-declaration.N   the scan's `Declaration`. One with a higher number tells more
+declaration.N   the scan's `Declaration`. The one with the highest number holds
 angles.N        the records of frames with measured angles, which are saved with those frames
 winners.N       the records that have won slots for which other frames were sent too
 
@@ -37,9 +37,9 @@ class Declaration(msgspec.Struct, frozen=True):
         return cls(name, Header(header.id, "stalled", 0, header.engine, **lasting), settings)
 
     @property
-    def slot(self) -> str:
+    def least_number(self) -> int:
         is_renamed = self.name.endswith(self.header.id)
-        return f"declaration/{(self.search is not None) + (self.end is not None) + bool(self.checks) + is_renamed}"
+        return (self.search is not None) + (self.end is not None) + bool(self.checks) + is_renamed
 
 
 def takes_frames(header: Header) -> bool:

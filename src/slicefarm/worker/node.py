@@ -78,6 +78,7 @@ class _Stored(NamedTuple):
     job: Job[Pixels]
     row: int
     record: Record
+    members: str
 
 
 async def run_worker(config: ClusterConfig, name: str, settings: WorkerSettings, alone: bool = True) -> None:
@@ -312,7 +313,7 @@ class _Worker:
     async def _send(self, batch: Return[Pixels]) -> None:
         job, records = batch.job, list[Record]()
         while not records:
-            began_s = time.monotonic()
+            began_s, members = time.monotonic(), self._stores.members.digest
             try:
                 with self._ringing_after(WINDOW_S):
                     records = await self._store(batch, Priority.AWAITED if batch.is_awaited else Priority.BULK)
@@ -322,7 +323,7 @@ class _Worker:
             job.transfer_ended(began_s, time.monotonic(), in_vain=not records)
         self._conveyor.returned(batch)
         self._hops.passed(job.scan, "awaited stored" if batch.is_awaited else "stored")
-        for stored in map(partial(_Stored, job), batch.rows, records):
+        for stored in map(partial(_Stored, job, members=members), batch.rows, records):
             self._unchecked.append(stored) if self._checker.checks(job, stored.row) else self._tell(stored, None)
         self._conveyor.begin_other_passes()
 
@@ -334,9 +335,9 @@ class _Worker:
         self._conveyor.begin_other_passes()
 
     def _tell(self, stored: _Stored, check: RowCheck | None) -> None:
-        job, row, record = stored
+        job, row, record, members = stored
         noted = replace(record, flaws=self._computer.flaws(job, row))
-        result = Result(self._boot, job.scan.id, row, job.scan.inputs, self.own_test.engine, noted, check)
+        result = Result(self._boot, job.scan.id, row, job.scan.inputs, self.own_test.engine, noted, check, members)
         self._outbox.add(result)
         job.told_rows.add(row)
 

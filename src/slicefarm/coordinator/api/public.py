@@ -28,7 +28,7 @@ from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.coordinator.upkeep.archive_claim import begin_archive
 from slicefarm.coordinator.upkeep.eraser import bury, confirm_deletions
-from slicefarm.coordinator.upkeep.rebuilder import rebuild
+from slicefarm.coordinator.upkeep.rebuilder import catch_up, rebuild
 from slicefarm.model.api import Publications, ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.health import Retirement
@@ -186,6 +186,7 @@ async def get_publications(term: Term, request: web.Request) -> web.Response:
 
 
 async def cancel_scan(term: Term, request: web.Request) -> web.Response:
+    await catch_up(term, (await scan_of(term, request)).header)
     term.farm.lifecycle.scan_cancelled(await scan_of(term, request))
     return await _status(term, request, frames_lag_s=0)
 

@@ -7,12 +7,14 @@ from slicefarm.coordinator.api.requests import scan_of, scan_or_volume, wait_s
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
+from slicefarm.coordinator.upkeep.rebuilder import catch_up
 from slicefarm.model.api import Finish
 from slicefarm.model.errors import invalid
 from slicefarm.net.server import json_response, read_json
 
 
 async def finish_series(term: Term, request: web.Request) -> web.Response:
+    await catch_up(term, (await scan_of(term, request)).header)
     asked, series = await read_json(request, Finish), await scan_of(term, request)
     if not isinstance(series, Series) or series.origin:
         kind = "a re-run" if series.origin else "no series"

@@ -137,6 +137,7 @@ class Store:
     """Averaged over about `_CROWDING_S`."""
     queued_at_s: float = -math.inf
     """When frames or slices last had to wait there for a tenth of the time."""
+    moved_s: float = -math.inf
     _incoming_bytes: float = 0
     _unreported_bytes: tuple[float, float] = (0, 0)
     """Of the copies that ended before its latest report came, and since. That one may have been made before them."""
@@ -210,7 +211,17 @@ class Fleet:
         for name in self.stores.keys() - self.members.keys():
             del self.stores[name]
         for name, node in self.members.items():
-            self.stores.setdefault(name, Store(node, lost=self.now_s > 0)).node = node
+            store = self.stores.setdefault(name, Store(node, lost=self.now_s > 0))
+            store.node, store.moved_s = node, self.now_s if self.members.has_moved(store.node) else store.moved_s
+
+    def may_have_moved(self, digest: str | None) -> set[str]:
+        """The stores whose old disks may have taken a write that began under the members with that digest.
+
+        The store that passed it on may have heard of the move a little later than the writer.
+        """
+        former = self.members.changes.former.stores if self.members.changes else []
+        moved, is_stale = filter(self.members.has_moved, former), digest not in (None, self.members.digest)
+        return {it.name for it in moved if is_stale or self.now_s - self.stores[it.name].moved_s < STORE_LOST_S}
 
     def note_writes(self, scan_id: str, stores: Iterable[str]) -> None:
         self.written_to.get(outer_id(scan_id), set()).update(stores)

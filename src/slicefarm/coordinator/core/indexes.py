@@ -52,6 +52,10 @@ class Indexes:
         """Its events come after this number."""
         self.is_rebuilt = values.get(REBUILT_KEY) == msgspec.msgpack.encode(self.feed_start)
 
+    def may_lack_records(self, header: Header) -> bool:
+        """That scan is from before a restore, and no rebuild has looked for what the stores got after the backup."""
+        return seq_at_loss(header.accepted_at or 0) < self.feed_start and not self.is_rebuilt
+
     def change(
         self, name: str, before: Header | None, after: Header, kind: EventKind | None = None
     ) -> tuple[dict[str, bytes], list[str]]:

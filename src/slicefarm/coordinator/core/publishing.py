@@ -75,7 +75,7 @@ class Publishing:
             if self._logbook.is_set_aside(shared.boot):
                 return
         # If they are not safe, the worker finds the rows still wanted, and returns them again.
-        if new and self._is_safe(shared.record):
+        if new and self._is_safe(shared.record) and self._fleet.may_have_moved(shared.members).isdisjoint(holders):
             for check in [result.check for result in new.values() if result.check]:
                 self._catalog.record_check(scan, check)  # First, so that a complete scan never lacks its report.
             if len(scan.unpublished) == len(new):

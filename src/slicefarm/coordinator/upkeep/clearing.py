@@ -8,10 +8,12 @@ import asyncio
 import logging
 from typing import NoReturn
 
+from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.archiving import how_far
 from slicefarm.coordinator.salvage import manifests_among
 from slicefarm.coordinator.term import Term
+from slicefarm.coordinator.upkeep.declarer import end_as_declared, read_declaration
 from slicefarm.net.complaints import Complaints
 
 _EVERY_S = 0.5
@@ -24,6 +26,9 @@ async def keep_clearing(term: Term) -> NoReturn:
         for scan in [scan for scan in term.farm.catalog.active() if staffing.may_have_ended(scan)]:
             with complaints.noting(f"Cannot tell whether {scan.name!r} ended before the restore", Exception):
                 if await _never_ended(term, scan):
+                    if isinstance(scan, Series):
+                        listings = await term.salvage.listings(scan.header)
+                        await end_as_declared(term, scan, await read_declaration(term, scan.id, listings))
                     staffing.scan_cleared(scan)
 
 

@@ -3,14 +3,15 @@
 import contextlib
 from collections.abc import Mapping
 
+from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.protocol import Listing
-from slicefarm.blobs.sidecars import pack_declaration, pack_records
+from slicefarm.blobs.sidecars import latest_declaration, pack_declaration, pack_records, read_sidecar
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.stored import Stored
-from slicefarm.coordinator.core.upkeep.repair import spares
+from slicefarm.coordinator.core.upkeep.repair import sound_copies, spares
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem
 from slicefarm.model.segments import is_inner
@@ -24,9 +25,14 @@ async def declare(term: Term, scan: Stored, listings: Mapping[str, Listing]) -> 
         return
     lacking, is_first_rest = list[BlobBatch](), scan.header.phase == "stalled" and not scan.header.is_labelled
     if scan.saved_frames and not is_inner(scan.id):
-        declaration = _declaration_of(scan)
-        if declaration.slot not in spares(listings, "declaration"):
-            lacking.append(pack_declaration(declaration))
+        latest = latest_declaration(sound_copies(listings, "declaration"))
+        with contextlib.suppress(Problem):  # The repairs of frames must not wait for it.
+            if isinstance(scan, Series):
+                told = await read_declaration(term, scan.id, listings)
+                if encode(declaration := _brought_up_to_date(told, scan)) != encode(told):
+                    lacking.append(pack_declaration(declaration, latest))
+            elif f"declaration/{(declaration := _plain(scan)).least_number}" not in spares(listings, "declaration"):
+                lacking.append(pack_declaration(declaration))
     if is_first_rest and (angles := {slot: it for slot, it in scan.records.items() if it.angle_deg is not None}):
         lacking.append(pack_records("angles", angles))  # Stores of 0.9.0 saved none.
     with contextlib.suppress(Problem):  # The stores may be full.
@@ -36,12 +42,33 @@ async def declare(term: Term, scan: Stored, listings: Mapping[str, Listing]) -> 
             term.farm.upkeep.scan_declared(scan)
 
 
-def _declaration_of(scan: Stored) -> Declaration:
-    declaration = Declaration.of(scan.name, scan.header, scan.declared)
-    if not isinstance(scan, Series):
-        return declaration
-    checks = scan.checks.stored if scan.course.volumes.is_whole(0) else []
-    return replace(declaration, search=scan.search, end=scan.course.end, checks=checks)
+async def read_declaration(term: Term, scan_id: str, listings: Mapping[str, Listing]) -> Declaration | None:
+    latest = latest_declaration(copies := sound_copies(listings, "declaration"))
+    return await read_sidecar(term.stores, scan_id, latest, copies[latest], Declaration) if latest else None
+
+
+async def end_as_declared(term: Term, series: Series, declaration: Declaration | None) -> None:
+    """A restored ledger may lack its end. If it has gone past that since, the declaration is replaced."""
+    if declaration and declaration.end is not None:
+        try:
+            await term.series.finish(series, declaration.end)
+        except Problem as problem:
+            if problem.status != 409:
+                raise
+            term.farm.audits.add(series.id)
+
+
+def _plain(scan: Stored) -> Declaration:
+    return Declaration.of(scan.name, scan.header, scan.declared)
+
+
+def _brought_up_to_date(told: Declaration | None, series: Series) -> Declaration:
+    """What a restored ledger merely lacks is kept for the rebuild. What it contradicts is not."""
+    told, course = told or _plain(series), series.course
+    checks = series.checks.stored if course.volumes.is_whole(0) else []
+    may_end_there = course.end is None and course.projections.stop <= (told.end or 0)
+    end = told.end if may_end_there else course.end
+    return replace(_plain(series), search=series.search or told.search, end=end, checks=checks or told.checks)
 
 
 async def _write(term: Term, scan: Stored, batch: BlobBatch, listings: Mapping[str, Listing]) -> None:

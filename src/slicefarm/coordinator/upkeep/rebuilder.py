@@ -39,6 +39,8 @@ _ANSWER_WITHIN_S, _KEEP_OUTCOME_S = 1.0, 2.0
 """Whoever asks later than that is not the one who began it, and wants a new one."""
 _ARCHIVE, _ARCHIVE_PAUSES_S = "the archive", (0.5, 2.0)
 _running = WeakKeyDictionary[Term, tuple[Rebuilt, asyncio.Task[None]]]()
+_catching_up = WeakKeyDictionary[Term, dict[str, asyncio.Task[str]]]()
+_turns = WeakKeyDictionary[Term, asyncio.Lock]()
 
 
 async def rebuild(term: Term) -> Rebuilt:
@@ -52,6 +54,18 @@ async def rebuild(term: Term) -> Rebuilt:
         _forget(term, task)
         task.result()
     return progress
+
+
+async def catch_up(term: Term, header: Header) -> None:
+    """Rebuilds one scan, if it needs that, before it is made to end. Frames without records would then be dropped."""
+    if header.ended or not term.farm.catalog.indexes.may_lack_records(header):
+        return
+    tasks = _catching_up.setdefault(term, {})
+    if not (task := tasks.get(header.id)) or (task.done() and task.result()):
+        work = _Rebuilder(term, Rebuilt()).run_for(header.id)
+        task = tasks[header.id] = asyncio.create_task(work, context=contextvars.Context())
+    if hindrance := await asyncio.shield(task):
+        raise unavailable(f"The ledger has been restored, and the stores may have more of this scan. {hindrance}")
 
 
 def _forget(term: Term, task: asyncio.Task[None]) -> None:
@@ -85,7 +99,7 @@ class _Rebuilder:
         if _ARCHIVE not in self._progress.lacking:  # A tombstone with no moment counts only if nothing contradicts it.
             spoken_for = graves.keys() | map(outer_id, folders)
             await self._bury_all(it for it in told if it.scan_id not in spoken_for)
-        await self._adopt_among(folders)
+        await self._adopt_in_turn(folders)
         await self._archive_again()
         if self._farm.config.archive_dir and _ARCHIVE not in self._progress.lacking:
             async with self._containing(_ARCHIVE):
@@ -95,6 +109,22 @@ class _Rebuilder:
             self._farm.upkeep.all_rebuilt()
             await term.settle()
         self._farm.audits.survey_due = self._progress.done = True
+
+    async def run_for(self, scan_id: str) -> str:
+        """Returns what hindered it. The archive need not answer, since ending a scan erases nothing there."""
+        try:
+            folders = set[str]().union(*(await self._ask_all(self._stores.list_scans)).values())
+            if self._farm.catalog.archive_identity:
+                with contextlib.suppress(Problem):
+                    self._archived = await self._ask_archive(self._list_archive)
+            await self._adopt_in_turn({each for each in folders | self._archived if outer_id(each) == scan_id})
+        except Problem as problem:
+            return problem.detail
+        return " ".join(self._progress.left[item] for item in self._progress.lacking[:1])
+
+    async def _adopt_in_turn(self, folders: set[str]) -> None:
+        async with _turns.setdefault(self._term, asyncio.Lock()):
+            await self._adopt_among(folders)
 
     async def _forget_empty_folders(self, scan_ids: set[str]) -> None:
         """A bucket that keeps versions goes on listing a scan that has been erased."""

@@ -19,7 +19,8 @@ from slicefarm.coordinator.core.upkeep.repair import sound_copies
 from slicefarm.coordinator.core.upkeep.reviving import frames_among
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.adopter import Adopter, Found
-from slicefarm.model.errors import Problem, unavailable
+from slicefarm.coordinator.upkeep.declarer import end_as_declared, read_declaration
+from slicefarm.model.errors import unavailable
 from slicefarm.model.labels import Rebuilt
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import Record, ScanKeys
@@ -39,7 +40,7 @@ class Reviver:
 
     async def revive(self, scan_id: str, folders: Collection[str]) -> None:
         """`folders` are its own and its segments'. It does nothing if neither the ledger nor a sidecar names it."""
-        declaration, left = await self._declaration(scan_id), self._progress.left
+        declaration, left = await read_declaration(self._term, scan_id, await self._list(scan_id)), self._progress.left
         if not (name := next(iter(await self._term.history.named([scan_id])), None)):
             if not declaration:
                 return
@@ -57,13 +58,6 @@ class Reviver:
                     f"{name!r} is back without {len(doubted):,} of these frames, such as {min(doubted)}. "
                     "They are damaged, or it cannot be told which version was acknowledged. Send them again."
                 )
-
-    async def _declaration(self, scan_id: str) -> Declaration | None:
-        copies = sound_copies(await self._list(scan_id), "declaration")
-        fullest = max(copies, default=None)
-        return (
-            await read_sidecar(self._term.stores, scan_id, fullest, copies[fullest], Declaration) if fullest else None
-        )
 
     async def _accept(self, declaration: Declaration) -> str:
         """A sender that found its scan gone may have taken the name again. The frames then come back under another."""
@@ -87,12 +81,7 @@ class Reviver:
             self._farm.lifecycle.search_settled(series)
         for check in declaration.checks if declaration else ():
             self._farm.upkeep.check_found(series, check)
-        if declaration and declaration.end is not None:
-            try:
-                await term.series.finish(series, declaration.end)
-            except Problem as problem:
-                if problem.status != 409:  # It has gone on since the ledger was restored.
-                    raise
+        await end_as_declared(term, series, declaration)
         found = [self._found[each] for each in sorted(segments, reverse=True) if each in self._found]
         with self._adopter.halting([series] if found else []):
             for each in found:

@@ -10,7 +10,7 @@ from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.upkeep.layouts import has_layout
 from slicefarm.coordinator.core.upkeep.planner import unknown_among
-from slicefarm.coordinator.core.upkeep.repair import holders_lacking, holders_of
+from slicefarm.coordinator.core.upkeep.repair import has_rivals, holders_lacking, holders_of
 from slicefarm.coordinator.term import Term
 from slicefarm.model.records import ENDED_PREFIX, Header, ListName
 from slicefarm.net.complaints import Complaints
@@ -134,11 +134,14 @@ class Surveyor:
             if scan.records and not self._farm.audits.is_pending(scan.id):
                 with self._complaints.noting("Cannot check a running scan's copies", Exception):
                     records = scan.records.copy()
-                    others = self._stores.members.keys() - holders_of(records)
+                    likely = {*self._stores.members.in_zone("tier")} - self._farm.fleet.unlikely_to_hold(scan.id)
+                    others = self._stores.members.keys() - holders_of(records) - likely
                     listings, failed = await self._broadcast.list_scan(self._stores, scan.id, but=silent | others)
                     silent |= failed
                     lacking = await asyncio.to_thread(holders_lacking, records, listings)
                     self._planner.running_scan_listed(scan, lacking, silent)
+                    if await asyncio.to_thread(has_rivals, records, listings):
+                        self._farm.audits.add(scan.id)
 
     async def _look_at_all_folders(self) -> None:
         """The archive comes last, since it may hang."""

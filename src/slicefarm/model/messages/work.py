@@ -59,10 +59,12 @@ class Result(msgspec.Struct, frozen=True):
     record: Record
     check: RowCheck | None = None
     """If the row is one of those that are checked."""
+    members: str | None = None
+    """Their digest, as the worker knew it when it began to save the slice. Workers of 0.9.0 give none."""
 
     def batch(self) -> tuple[object, ...]:
         """What the slices that were stored together have in common."""
-        return self.scan_id, self.boot, self.inputs, self.engine, self.record.holders
+        return self.scan_id, self.boot, self.inputs, self.engine, self.record.holders, self.members
 
 
 class Preview(msgspec.Struct, frozen=True):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import random
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -57,7 +58,8 @@ async def keep_scrubbing(disk: Disk, is_short_of_cpu: Callable[[], bool] = lambd
     while True:
         began = time.monotonic()
         with disk.complaints.noting("Cannot list the scans to scrub"):
-            for scan_id in await asyncio.to_thread(disk.scans):
+            random.shuffle(scans := await asyncio.to_thread(disk.scans))  # Or restarts would leave the last unread.
+            for scan_id in scans:
                 with disk.complaints.noting("Cannot scrub a scan"):
                     prove = scan_id not in disk.proven
                     disk.proven.add(scan_id)

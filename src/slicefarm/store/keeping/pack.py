@@ -18,6 +18,7 @@ import re
 import secrets
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -30,6 +31,7 @@ from slicefarm.blobs.protocol import BLOB_PATTERN
 from slicefarm.ledger.files import sync_directory
 from slicefarm.model.errors import unavailable
 from slicefarm.model.paths import is_file
+from slicefarm.model.records import blob_slot
 from slicefarm.store import _native
 from slicefarm.store.keeping import lines
 from slicefarm.store.keeping.blob_source import is_a_shortage
@@ -116,6 +118,10 @@ class Pack:
         self.has_unread_bytes = False
         """The index lacks them and the pack fails there, so they may be copies."""
         self._rooms: set[Line] = set()
+        self._lost_end = 0
+        """Of the rooms that drafts have lost. No other draft may get one, or both would take it for their own."""
+        self._versions: Counter[str] | None = None
+        """How many blobs each slot has. It is counted when first needed."""
         self._being_read: list[Line] = []
         self._unused: list[Line] = []
         """Their lines are gone, and their space is not yet given back."""
@@ -141,6 +147,13 @@ class Pack:
     def holds(self, name: str) -> bool | None:
         """None if the folder must be read to tell."""
         return name in self._entries or name in self._loose or (None if self._version is None else False)
+
+    def has_rivals(self, names: Iterable[str]) -> bool:
+        """Whether any of these blobs shares its slot with another, or did lately."""
+        with self._lock:
+            if self._versions is None:
+                self._versions = Counter(map(blob_slot, self._entries))
+            return any(self._versions[blob_slot(name)] > 1 for name in names)
 
     def state(self) -> object:
         """It differs after any change to the files. None if they cannot be seen, or changed too lately to tell."""
@@ -291,7 +304,8 @@ class Pack:
     def erase(self, remove_folder: Callable[[Path], None]) -> None:
         with self._lock:
             self._entries, self._loose, self._version, self._unused = {}, set(), None, []
-            self._rooms, self._unwritten = set(), None
+            self._versions = self._unwritten = None
+            self._lose_rooms()
             remove_folder(self._folder)
 
     def _write(self, plan: Callable[[], _Write], taking_room: _TakingRoom) -> None:
@@ -307,7 +321,8 @@ class Pack:
         except BaseException:
             with self._lock, contextlib.suppress(OSError):  # What is left is examined when the folder is next read.
                 self._end_append()
-                self._version, self._rooms = None, set()
+                self._version = None
+                self._lose_rooms()
                 self._retire(entries)
                 self._refresh()
             raise
@@ -316,9 +331,14 @@ class Pack:
             self._has_appended = True
             named = {entry.label: entry for entry in entries}
             replaced = [self._entries[name] for name in named if name in self._entries]
+            if self._versions is not None:
+                self._versions.update(blob_slot(name) for name in named if name not in self._entries)
             self._entries.update(named)
             if replaced or self._loose:
                 self._retire(replaced, named)
+
+    def _lose_rooms(self) -> None:
+        self._lost_end, self._rooms = max([self._lost_end, *(room.stop for room in self._rooms)]), set()
 
     def _end_append(self) -> None:
         self._appending -= 1
@@ -372,7 +392,7 @@ class Pack:
     def _remove_if_empty(self) -> None:
         """Only if the index accounts for every byte of the pack, and none is needed."""
         if not (self._entries or self._rooms or self._appending or self._has_unknown_bytes or self._version is None):
-            self._folder_synced, self._unused, self._end, self._index_end = False, [], 0, 0
+            self._folder_synced, self._unused, self._end, self._index_end = False, [], self._lost_end, 0
             for file in (PACK_FILE, INDEX_FILE):
                 (self._folder / file).unlink(missing_ok=True)
 
@@ -386,7 +406,8 @@ class Pack:
         if version == self._version and size <= self._end and knows_the_index and not reread:
             return
         if version != self._version:  # It may be another pack now.
-            self._folder_synced, self._rooms = False, set()
+            self._folder_synced = False
+            self._lose_rooms()
         files, self._version, self._index_version = set[str](), None, _version_of(self._index)
         with contextlib.suppress(FileNotFoundError):
             files = {file.name for file in os.scandir(self._folder) if is_ours(file)}
@@ -409,7 +430,7 @@ class Pack:
         damaged = [name for name, line in entries.items() if line.label != name or line.offset + line.size > size]
         vanished = self._entries.keys() - entries.keys()
         self._end = lines.page_after(max(self._end, size, *(line.stop for line in (*found, *self._rooms))))
-        self._entries, self._loose = entries, files - {PACK_FILE, INDEX_FILE}
+        self._entries, self._loose, self._versions = entries, files - {PACK_FILE, INDEX_FILE}, None
         live = {line.offset for line in entries.values()}
         self._unused = [line for line in self._unused if line.offset not in live]
         self._version = version

@@ -103,6 +103,8 @@ int append(const char *pack_path, const struct iovec *pieces, size_t count, off_
     direct = direct && !fstatfs(pack, &system) && system.f_type != TMPFS_MAGIC && !fcntl(pack, F_SETFL, O_DIRECT);
     const int index = open(index_path, O_WRONLY | O_CLOEXEC);
     int error = index < 0 ? errno : write_and_sync(pack, pieces, count, offset, direct);
+    /* Sectors may be larger than a page. That shows only now. */
+    if (error == EINVAL && direct && !fcntl(pack, F_SETFL, 0)) error = write_and_sync(pack, pieces, count, offset, false);
     if (!error) error = write_all(index, &lines, 1, lines_offset);
     if (index >= 0) close(index);
     close(pack);

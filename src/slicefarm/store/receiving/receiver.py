@@ -38,10 +38,10 @@ class Receiver:
         self._lanes.usual.gate.count_work(1)
         try:
             async with self.receiving(request) as (scan_id, batch):
-                await self._writer.write_here(scan_id, batch)
+                has_rivals = await self._writer.write_here(scan_id, batch)
         finally:
             self._lanes.usual.gate.count_work(-1)
-        return Pieces(msgspec.msgpack.encode(None))
+        return Pieces(msgspec.msgpack.encode((has_rivals and "rivals" in request.query) or None))
 
     async def _put_two_copies(self, request: Request) -> web.Response:
         require_kind(request, "slices")

@@ -14,6 +14,7 @@ from slicefarm.blobs.format import Bytes
 from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.placement import failure_domains, partners_of
+from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.net.hedging import Hedger
 from slicefarm.net.loops import Bell
 from slicefarm.net.threads import Threads
@@ -50,17 +51,21 @@ class CopyWriter:
         """Where a write that begins now finds each store."""
         return self._entries(self._stores.members.digest)
 
-    async def write_two(self, scan_id: str, batch: BlobBatch) -> tuple[str, ...]:
-        """Returns the two stores that synced all of it. This one is among them unless it is draining, full or slow."""
+    async def write_two(
+        self, scan_id: str, batch: BlobBatch, on_rival: Callable[[], object] = lambda: None
+    ) -> tuple[str, ...]:
+        """Returns the two stores that synced all of it. This one is among them unless it is draining, full or slow.
+
+        It calls `on_rival` if one of them has other pixels for any of these frames.
+        """
         for kind in ("projections", "slices"):
             if sizes := [len(blob) for name, blob in batch.blobs.items() if name.startswith(kind)]:
                 self.packed.append((scan_id, kind == "slices", len(sizes), sum(sizes)))
 
         async def write(store: str) -> None:
-            if store == self._node.name:
-                await self.write_here(scan_id, batch)
-            else:
-                await self._stores.put_copy(store, scan_id, batch)
+            put = self.write_here if store == self._node.name else functools.partial(self._stores.put_copy, store)
+            if await put(scan_id, batch):
+                on_rival()
 
         return await self.on_two(write, batch.size_bytes, self._partner(scan_id))
 
@@ -98,8 +103,17 @@ class CopyWriter:
     def _domains(self) -> Callable[[str], str]:
         return self._domains_without(frozenset(self._stores.down), self._stores.members.digest)
 
-    async def write_here(self, scan_id: str, batch: BlobBatch) -> None:
-        self.recent.keep(scan_id, await self.on_disk(lambda: self._write_or_keep(scan_id, batch), batch.size_bytes))
+    async def write_here(self, scan_id: str, batch: BlobBatch) -> bool:
+        """Returns whether the disk has other pixels for any of these frames."""
+
+        def write() -> tuple[dict[str, Bytes], bool]:
+            blobs = self._write_or_keep(scan_id, batch)
+            frames = [name for name in blobs if name.startswith(FRAME_KINDS)]
+            return blobs, bool(frames) and self._disk.used_pack(scan_id).has_rivals(frames)
+
+        blobs, has_rivals = await self.on_disk(write, batch.size_bytes)
+        self.recent.keep(scan_id, blobs)
+        return has_rivals
 
     async def behind_frames(self, work: Callable[[], T], written_bytes: int) -> T:
         """Like `on_disk`, for writes that nobody waits for. They come in bursts, and a disk's queue knows no order."""

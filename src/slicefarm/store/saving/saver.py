@@ -45,6 +45,8 @@ class _PendingBatch:
     since_s: float = field(default_factory=time.monotonic)
     frames: list[Frame] = field(default_factory=list)
     size_bytes: int = 0
+    has_rivals: bool = False
+    """A store that took it has other pixels for one of its slots."""
     on_written: list[Callable[[], object]] = field(default_factory=list)
     waiters: list[asyncio.Future[Saved | Problem]] = field(default_factory=list)
 
@@ -127,7 +129,7 @@ class Saver:
                 saved = await self._write_and_commit(scan_id, batch)
             if self._unanswered:
                 offered += [rival for slot in saved.records for rival in self._unanswered.pop((scan_id, slot), ())]
-            if winners := _winners_over(offered, saved.records):
+            if winners := saved.records if batch.has_rivals else _winners_over(offered, saved.records):
                 await self._write_sidecar(scan_id, pack_records("winners", winners))
             outcome: Saved | Problem = saved
         except Problem as problem:
@@ -171,7 +173,7 @@ class Saver:
                 blobs |= pack_records("angles", angles).blobs
             else:
                 sidecars.append(self._tasks.create_task(self._write_sidecar(scan_id, pack_records("angles", angles))))
-        holders = await self._writer.write_two(scan_id, BlobBatch.of(blobs))
+        holders = await self._writer.write_two(scan_id, BlobBatch.of(blobs), lambda: setattr(batch, "has_rivals", True))
         others = list[_Holders]()
         for sidecar in sidecars:
             if isinstance(outcome := await sidecar, Problem):

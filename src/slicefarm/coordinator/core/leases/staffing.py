@@ -9,7 +9,6 @@ from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.queued import Queued
-from slicefarm.model.events import seq_at_loss
 from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.recipe import SOFTWARE
 from slicefarm.model.segments import outer_id
@@ -48,8 +47,7 @@ class Staffing:
 
     def may_have_ended(self, scan: Queued) -> bool:
         """It is from before a restore of the ledger, and gets no leases until it is cleared."""
-        is_older = seq_at_loss(scan.header.accepted_at or 0) < self._catalog.indexes.feed_start
-        return is_older and not self._catalog.indexes.is_rebuilt and outer_id(scan.id) not in self._cleared
+        return self._catalog.indexes.may_lack_records(scan.header) and outer_id(scan.id) not in self._cleared
 
     def scan_cleared(self, scan: Queued) -> None:
         self._cleared.add(scan.id)

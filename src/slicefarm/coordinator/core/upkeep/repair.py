@@ -88,6 +88,12 @@ def holders_lacking(records: Mapping[str, Record], listings: Mapping[str, Listin
     }
 
 
+def has_rivals(records: Mapping[str, Record], listings: Mapping[str, Listing]) -> bool:
+    """Whether a store has a blob that has lost its slot. Without the ledger, that would leave the winner in doubt."""
+    recorded = {blob_name(slot, record.digest) for slot, record in records.items()}
+    return any(blob_slot(blob) in records for listing in listings.values() for blob in listing.sound - recorded)
+
+
 def sound_copies(listings: Mapping[str, Listing], kinds: str | tuple[str, ...] = "") -> dict[str, list[str]]:
     """The stores that have each blob of these kinds."""
     holders = defaultdict[str, list[str]](list)

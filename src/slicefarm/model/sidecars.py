@@ -37,6 +37,11 @@ class Declaration(msgspec.Struct, frozen=True):
         return cls(name, Header(header.id, "stalled", 0, header.engine, **lasting), settings)
 
     @property
+    def gist(self) -> tuple[object, ...]:
+        """What can differ between those of one scan."""
+        return self.name, self.search and self.search.center, self.end, bool(self.checks)
+
+    @property
     def least_number(self) -> int:
         is_renamed = self.name.endswith(self.header.id)
         return (self.search is not None) + (self.end is not None) + bool(self.checks) + is_renamed

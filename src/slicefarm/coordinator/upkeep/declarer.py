@@ -3,7 +3,6 @@
 import contextlib
 from collections.abc import Mapping
 
-from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from slicefarm.blobs.batches import BlobBatch
@@ -29,7 +28,7 @@ async def declare(term: Term, scan: Stored, listings: Mapping[str, Listing]) -> 
         with contextlib.suppress(Problem):  # The repairs of frames must not wait for it.
             if isinstance(scan, Series):
                 told = await read_declaration(term, scan.id, listings)
-                if encode(declaration := _brought_up_to_date(told, scan)) != encode(told):
+                if (declaration := _brought_up_to_date(told, scan)).gist != (told and told.gist):
                     lacking.append(pack_declaration(declaration, latest))
             elif f"declaration/{(declaration := _plain(scan)).least_number}" not in spares(listings, "declaration"):
                 lacking.append(pack_declaration(declaration))

@@ -71,6 +71,7 @@ def test_a_moved_stores_old_process_is_named_and_does_not_speak_for_it():
 
 def test_a_slice_that_was_saved_before_its_store_moved_is_saved_again():
     stage = lead_with(Stage(), file_with())
+    stage.wait(1)
     stage.save(scan := stage.accept("g/a", settings()))
     join(stage, "s0", file_with("s0", port=99))
     stage.result("w0", scan, 0, holders=("s0", "s1"))

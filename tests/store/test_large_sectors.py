@@ -1,6 +1,7 @@
 """A disk whose sectors are larger than a page takes `O_DIRECT`, and then refuses each such write."""
 
 import os
+import random
 import subprocess
 import sys
 from pathlib import Path
@@ -9,7 +10,7 @@ from checker.lab.system import call
 from slicefarm.blobs.format import pack_blocks
 from tests.store.test_disk import held, restarted
 
-BLOBS = {"slices.7.abc": pack_blocks("slices.7.abc", bytes(range(256)) * 4000)}
+BLOBS = {"slices.7.abc": pack_blocks("slices.7.abc", random.Random(7).randbytes(900_000))}
 REFUSING = """
 #define _GNU_SOURCE
 #include <errno.h>

@@ -10,11 +10,10 @@ OPEN_BUGS = {
         Plain("test_ledger.py::test_a_snapshot_serves_nobody_while_the_nodes_that_know_better_are_down"),
     ],
     "A rebuild can leave out a retaken frame": [
-        Plain("test_copies.py::test_a_rebuild_knows_a_frame_whose_rival_got_503_from_another_store"),
+        Plain("test_copies.py::test_a_rebuild_knows_a_frame_whose_rival_lies_only_on_a_store_that_was_down"),
     ],
     "Missing copies can wait": [
         Plain("test_copies.py::test_a_store_that_is_nine_tenths_full_has_room_for_a_third_copy"),
-        Plain("test_copies.py::test_a_slice_that_was_saved_before_its_store_moved_is_saved_again"),
     ],
     "A bridge can lose or strand frames": [
         Plain("test_detectors.py::test_a_frame_that_has_waited_for_two_seconds_outlasts_a_power_cut"),

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from experiments.centers import periodic
 from experiments.centers.periodic import Part, Rods
-from experiments.checks.scans import TROUBLED, Made, random_scan
+from experiments.checks.scans import GOOD, TROUBLED, Made, random_scan
 from slicefarm.engine import find_center
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import FrameKind, ScanSettings
@@ -64,11 +64,31 @@ def _troubled(name: str, turns: int = 1) -> Callable[[int], Made]:
     return made
 
 
+def imperfect(seed: int, is_halved: bool) -> Made:
+    """As at a real beamline, the views do not mirror to within their noise."""
+    rng, scan = np.random.default_rng([seed, 8]), random_scan(seed).but(rows=8, grains=40)
+    if is_halved:
+        scan = GOOD["half acquisition"](scan).but(center_px=rng.uniform(0.2, 0.42) * scan.columns)
+    jitter, creep = rng.choice([0, 0.3]), rng.choice([0, 1.0])
+    return scan.but(
+        counts=rng.choice([3000, 40_000]),
+        attenuation=rng.choice([0.2, 1, 3]),
+        fringes=rng.choice([0, 2]),
+        drift=rng.choice([0, 0.1]),
+        flicker=rng.choice([0, 0.01]),
+        rise_of_stripes=rng.choice([0, 0.05, 0.4]),
+        shift_px=lambda time: creep * (time - 0.5) + np.random.default_rng(seed).normal(0, jitter, time.shape),
+        grains_move=lambda time: 0.03 * creep * time,
+    )
+
+
 FAMILIES: dict[str, Callable[[int], Rods | Made]] = {
     **{f"sheets, {view}": _rods(sheets, view) for view in periodic.VIEWS},
     **{f"an inclusion, {view}": _rods(with_an_inclusion, view) for view in periodic.VIEWS},
     **{name: _troubled(name) for name in ("a furnace: faint", "a furnace: plain", "five stripes: faint")},
     **{f"{name}, full turn": _troubled(name, 2) for name in ("a furnace: faint", "five stripes: faint")},
+    "imperfect, half turn": functools.partial(imperfect, is_halved=False),
+    "imperfect, half acquisition": functools.partial(imperfect, is_halved=True),
 }
 
 

@@ -13,7 +13,7 @@ import numpy as np
 
 from slicefarm.engine import _native
 from slicefarm.engine.angles import between
-from slicefarm.engine.medians import middle
+from slicefarm.engine.opening import judge_opening, longest_run
 from slicefarm.engine.plan import Plan
 from slicefarm.engine.verdicts import FIRST_LIGHT, GOOD, HISTORY, LINE_PARTS
 from slicefarm.model.scan import ScanSettings
@@ -40,6 +40,7 @@ class Screen:
         self._plans, self._seen, shape = plans, 0, (settings.angles, len(plans))
         judging = settings.angles >= FEWEST_ANGLES and not settings.keep_bad_frames
         self._opening_angles = judging * opening_of(settings.angles)
+        self._longest_run = longest_run(settings)
         self._opening: list[tuple[np.ndarray, np.ndarray]] = []
         self.histories = np.empty(0, HISTORY)
         """Empty for as long as lines are taken on trust."""
@@ -93,8 +94,7 @@ class Screen:
         frames, readings = (
             np.concatenate(pieces) if pieces[1:] else pieces[0] for pieces in zip(*self._opening, strict=True)
         )
-        self._opening, self.histories = [], _typical(readings)
-        _native.judge_opening(readings, self.histories)
+        self._opening, self.histories = [], judge_opening(readings, self._longest_run)
         self._take_verdicts(0, frames, readings["verdict"])
         return frames
 
@@ -149,14 +149,14 @@ class Screen:
         return dict(sorted(factors.items())), kept
 
 
-def verdicts_after(readings: np.ndarray, lines: np.ndarray) -> np.ndarray:
+def verdicts_after(readings: np.ndarray, lines: np.ndarray, longest_run: int) -> np.ndarray:
     """Those of all projections, had each row's line of p been added to them."""
     width, spare = divmod(lines.shape[1], LINE_PARTS)
     parts = lines[:, spare // 2 :][:, : width * LINE_PARTS].reshape(-1, LINE_PARTS, width)
     readings = readings.copy()
     _native.shift_readings(readings, np.cumsum(parts, axis=2)[..., -1] / width)
     opening, others = np.split(readings, [opening_of(len(readings))])
-    _native.judge_opening(opening, histories := _typical(opening))
+    histories = judge_opening(opening, longest_run)
     histories["anchor"] = 0
     if len(others):
         _native.judge_opening(others, histories)
@@ -173,20 +173,3 @@ def _handed_over(plan: Plan, bad: np.ndarray, takers: np.ndarray) -> tuple[np.nd
     shares = np.r_[weights * sides.forwards, weights * (1 - sides.forwards)]
     extra = np.bincount(takers[np.r_[sides.after, sides.before]], shares, len(plan.weights))
     return extra, math.fsum(plan.weights[bad][~near])
-
-
-def _typical(readings: np.ndarray) -> np.ndarray:
-    """A history for each row of the opening, as most of its lines that are not blank would give it."""
-    rows, lines = np.arange(readings.shape[1]), readings.T
-    lit = (lines["blank"] == GOOD).any(axis=1)
-    counted = (lines["blank"] == GOOD) | ~lit[:, None]
-    halves = counted.sum(axis=1) // 2
-    histories = np.empty(len(rows), HISTORY)
-    histories["anchor"] = np.argsort(np.where(counted, lines["level"], np.inf), kind="stable")[rows, halves]
-    anchors = lines[rows, histories["anchor"]]
-    histories["level"], histories["lit"] = anchors["level"], lit
-    histories["clearest"] = histories["best_clearest"] = anchors["clearest"]
-    histories["step"] = middle(np.abs(np.diff(lines["level"])) * (counted[:, 1:] & counted[:, :-1]))[:, 0]
-    showing = counted & (lines["contrast"] >= anchors["contrast"][:, None] / 4)
-    histories["least_contrast"] = np.where(showing, lines["inner_contrast"], np.inf).min(axis=1)
-    return histories

@@ -4,7 +4,9 @@ import numpy as np
 
 from slicefarm.engine.bad_projections import verdicts_after
 from slicefarm.engine.flat_field import FlatField
+from slicefarm.engine.opening import longest_run
 from slicefarm.engine.verdicts import READING
+from slicefarm.model.scan import ScanSettings
 
 _NEARLY = 0.98, 1.02
 """Of the beam's change. A verdict must hold for both, so that it does not hang on the last bits."""
@@ -13,9 +15,9 @@ _NEARLY = 0.98, 1.02
 class Hindsight:
     """The `assumed` field has all lines, of which some are the sums' `own`."""
 
-    def __init__(self, assumed: FlatField, own: slice, angles: int, sums: int) -> None:
-        self._assumed, self._own = assumed, own
-        self._readings = np.empty((angles, sums), READING)
+    def __init__(self, assumed: FlatField, own: slice, settings: ScanSettings, sums: int) -> None:
+        self._assumed, self._own, self._longest_run = assumed, own, longest_run(settings)
+        self._readings = np.empty((settings.angles, sums), READING)
         self._clipped = np.zeros(assumed.gain.shape, bool)
 
     def watch(self, first: int, frames: np.ndarray, readings: np.ndarray) -> None:
@@ -36,5 +38,5 @@ class Hindsight:
     def has_other_verdicts(self, steady: np.ndarray, verdicts: np.ndarray) -> np.ndarray:
         """For each sum, had all transmissions been multiplied by `steady`."""
         line = FlatField.of_gain(self._assumed.gain[self._own] * 0 + 1).logarithms(steady[None, self._own])[0]
-        others = np.concatenate([verdicts_after(self._readings, -share * line) != verdicts for share in _NEARLY])
-        return np.asarray(others.any(axis=0))
+        others = [verdicts_after(self._readings, -share * line, self._longest_run) != verdicts for share in _NEARLY]
+        return np.asarray(np.concatenate(others).any(axis=0))

@@ -251,7 +251,7 @@ class Summing(abc.ABC):
             if sectors.has_linear_flats(self._raw):
                 self._judging, field = field, self._deciding
         self._zingers = Zingers(self._deciding) if self._settings.remove_zingers else None
-        self._hindsight = Hindsight(field, self._own, self._settings.angles, self._count) if defers else None
+        self._hindsight = Hindsight(field, self._own, self._settings, self._count) if defers else None
         if self._decay:
             self._retrieval = Retrieval(self._decay, field, self._own, self._threads)
             field = self._retrieval.field

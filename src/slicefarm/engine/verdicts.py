@@ -21,6 +21,8 @@ READING = np.dtype(
 HISTORY = np.dtype(
     [(name, "f4") for name in ("level", "clearest", "step", "best_clearest", "least_contrast")]
     + [(name, "i4") for name in ("lit", "anchor")]
+    + [("last", "f4", LINE_PARTS), ("pace", "f4"), ("hidden", "f4")]
+    + [(name, "i4") for name in ("run", "cause", "longest_run")]
 )
 """native/engine.h describes both."""
 

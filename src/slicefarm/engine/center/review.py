@@ -8,6 +8,7 @@ Lines are ln T. Every sum is of integers or in a fixed order, so the answers are
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
@@ -22,14 +23,20 @@ _WORSE, _FAR_WORSE = 1.5, 3
 """So many times as much is left unexplained by a centre that is refuted."""
 _NEARLY_EQUAL = 0.01
 """So much of an overlap's changes may fail to mirror about the axis, beyond the noise."""
-_PLAIN_ODDS = 12
-"""As a logarithm."""
+_LEAST_LIKENESS, _PLAIN_ODDS = 0.3, 12
+"""A correlation, and a logarithm."""
 _WHITE, _SIGMAS = 1.3, 5
-_MOST_BINS, _MOST_WAVES, _SPARE_HARMONICS = 128, 48, 3
+_MOST_BINS, _MOST_WAVES, _BROAD_WAVES, _SPARE_HARMONICS = 128, 48, 7, 3
+
+
+class Other(NamedTuple):
+    center: float
+    wins: bool = True
+    """If not, it shows too little to be more than a rival."""
 
 
 @np.errstate(all="ignore")
-def by_all_directions(views: np.ndarray, center: float, is_doubted: bool) -> float | None:
+def by_all_directions(views: np.ndarray, center: float, is_doubted: bool) -> Other | None:
     """Another centre, if a full turn's opposite views, (side, direction, column), mirror plainly better about it."""
     _, directions, columns = views.shape
     if directions < _LEAST_DIRECTIONS or columns < _LEAST_COLUMNS:
@@ -39,10 +46,10 @@ def by_all_directions(views: np.ndarray, center: float, is_doubted: bool) -> flo
         changes = _without(changes, steady)
     blurs = max(2, columns // 100), max(4, columns // 40)
     others = (_likelier(changes.transpose(0, 2, 1), blur, center, is_doubted) for blur in blurs)
-    return next((other for other in others if other is not None), None)
+    return max(filter(None, others), key=lambda other: other.wins, default=None)
 
 
-def _likelier(changes: np.ndarray, blur: int, center: float, is_doubted: bool) -> float | None:
+def _likelier(changes: np.ndarray, blur: int, center: float, is_doubted: bool) -> Other | None:
     _, directions, columns = changes.shape
     rim = 2 * (blur + math.ceil(_RIM * columns))
     pairings = np.arange(rim, 2 * columns - 1 - rim)
@@ -64,11 +71,16 @@ def _likelier(changes: np.ndarray, blur: int, center: float, is_doubted: bool) -
         return None  # An even sample that wobbles only adds a slope, which mirrors about any column.
     if misfit[best] > _NEARLY_EQUAL * power[best] and not _leaves_noise(changes, pairings[best]):
         return None
-    is_bold = power[best] > (2 if is_doubted else 10) * allowed[best]
-    if not ((own.any() and is_refuted[own].all()) or (is_bold and (is_doubted or not own.any()))):
-        return None
     before, least, after = misfit[best - 1 : best + 2]
-    return float(pairings[best] + (before - after) / (before - 2 * least + after) / 2) / 2
+    other = float(pairings[best] + (before - after) / (before - 2 * least + after) / 2) / 2
+    bends = changes[..., 4 * blur :] - changes[..., : -4 * blur]
+    left, shown = misfits_and_powers(bends, blur, (pairings[[best]] - 4 * blur).clip(2 * blur, 2 * columns - 11 * blur))
+    likeness = (1 - left / shown).item()
+    has_details = likeness > _LEAST_LIKENESS and likeness * likeness * samples[best] > 4 * _PLAIN_ODDS
+    if own.any() and is_refuted[own].all():
+        return Other(other, has_details)
+    is_bolder = power[best] / allowed[best] > 2 * (power / allowed)[own].max(initial=1 if is_doubted else 5)
+    return Other(other) if has_details and is_bolder and (is_doubted or not own.any()) else None
 
 
 def _leaves_noise(views: np.ndarray, pairing: int) -> bool:
@@ -93,12 +105,14 @@ def by_harmonics(angles_deg: np.ndarray, lines: np.ndarray, center: float) -> fl
         return None
     first, changes, noise = swept
     places = np.arange(0, changes.shape[1] * size, 1 / 4)  # In columns, from the middle of the first bin.
-    misfit, free = _stray_harmonics(angles_deg[order], changes, places / size)
+    by_wave, free = _stray_harmonics(angles_deg[order], changes, places / size)
+    misfit, fine = _total(by_wave), _total(by_wave * (np.arange(by_wave.shape[1]) >= _BROAD_WAVES))
     centers, least = places + first * size + (size - 1) / 2, misfit.min()
     beyond = (misfit - least) / (2 * least / free)  # The square of the standard errors.
     own = int(np.abs(centers - center).argmin())
     fits = least < _WHITE * free * noise or _FAR_WORSE * least < misfit[own]
     fits &= 1 < 3 * misfit.argmin() / len(misfit) < 2
+    fits &= fine[own] - fine[misfit.argmin()] > _PLAIN_ODDS * 2 * least / free  # A beam that drifts fakes broad waves.
     best = float(centers[misfit.argmin()])
     return best if fits and beyond[own] > _SIGMAS * _SIGMAS and abs(best - center) > SURE_WITHIN else None
 
@@ -132,7 +146,7 @@ def _stray_harmonics(angles_deg: np.ndarray, changes: np.ndarray, places: np.nda
     # The axis may be anywhere in what half a turn sweeps, but is seldom outside its middle third.
     highest = np.ceil(math.pi * waves * 2 / 3).astype(int) + _SPARE_HARMONICS
     cos, sin = cos_sin(np.outer(places, waves) * (180 / width))
-    misfit, free = np.zeros(len(places)), 0
+    misfit, free = np.zeros(cos.shape), 0
     for parity, (one, other) in enumerate([(cos, sin), (-sin, cos)]):
         orders = np.arange(2 - parity, highest[-1] + 1, 2)
         terms = np.stack(cos_sin(np.outer(orders, angles_deg)), axis=1).reshape(-1, count)
@@ -143,7 +157,7 @@ def _stray_harmonics(angles_deg: np.ndarray, changes: np.ndarray, places: np.nda
                 terms, left[:, highest >= order] = _without(terms, term), _without(left[:, highest >= order], term)
                 free -= int((highest >= order).sum())
         free += len(waves) * (count - 1)
-        misfit += _total(
+        misfit += (
             one * one * _power(left[0]) + 2 * one * other * _total(left[0] * left[1]) + other * other * _power(left[1])
         )
     return misfit, free / 2

@@ -23,7 +23,7 @@ from slicefarm.engine.center.mass import mass_match
 from slicefarm.engine.center.matching import BORNE_OUT, ROW_EVIDENCE, Facing, least_blur
 from slicefarm.engine.center.mirror import Match
 from slicefarm.engine.center.outline import by_outline
-from slicefarm.engine.center.review import by_all_directions, by_harmonics
+from slicefarm.engine.center.review import Other, by_all_directions, by_harmonics
 from slicefarm.engine.center.sharpness import MOST_PROJECTIONS, sharpest
 from slicefarm.engine.center.verdict import SURE_WITHIN, found, no_verdict, rival_of, uncontradicted, verdict
 from slicefarm.engine.center.views import Opposites, meeting_directions
@@ -81,9 +81,12 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
         elif rival is not None and search.by_row and (center := _by_slices(settings, read_band, search)):
             search, rival = found(center, None), search.center
     is_doubted = bool(search.doubt) or rival is not None
-    if (is_doubted or not is_clear) and (center := _reviewed(settings, read_band, search, is_doubted)) is not None:
+    other = _reviewed(settings, read_band, search, is_doubted) if is_doubted or not is_clear else None
+    if other and other.wins:
         reason = f"a closer look gives it, and the boldest details suggest {search.center:.1f}"
-        search, rival = found(center, reason), None
+        search, rival = found(other.center, reason), None
+    elif other:
+        rival = other.center
     check_axis(settings, search.center)
     on_that_side = is_stitched(settings, search.center) and lopsided * (2 * search.center - settings.columns) > 0
     if lopsided and not on_that_side and (search.doubt or not search.by_row):
@@ -120,7 +123,7 @@ def _off_middle(settings: ScanSettings, read_band: ReadBand, count: int) -> Cent
     is_off = abs(search.center - (settings.columns - 1) / 2) > CENTRED_WITHIN * settings.columns
     if search.doubt or rival is not None or not (is_off and search.by_row):
         return None
-    if not is_clear and _reviewed(settings, read_band, search, False, count) is not None:
+    if not is_clear and _reviewed(settings, read_band, search, False, count):
         return None
     check_axis(settings, search.center)
     return search
@@ -287,7 +290,7 @@ def _by_slices(settings: ScanSettings, read_band: ReadBand, search: CenterSearch
     return None if best is None else best - shift
 
 
-def _reviewed(settings: ScanSettings, read_band: ReadBand, search: CenterSearch, is_doubted: bool, count: int = 0) -> float | None:
+def _reviewed(settings: ScanSettings, read_band: ReadBand, search: CenterSearch, is_doubted: bool, count: int = 0) -> Other | None:
     """Another centre, if a block of rows that agreed with the search's plainly shows it all through the scan."""
     angles_deg = settings.angles_deg[: count or None]
     by_row = search.by_row or {settings.rows // 2: search.center}
@@ -298,20 +301,19 @@ def _reviewed(settings: ScanSettings, read_band: ReadBand, search: CenterSearch,
     frames = sorted(opposites.frames) if opposites else _spread_over(range(len(angles_deg)), 2 * MOST_FRAMES)
     field = _field_of(settings, {kind: read_band(kind, some, rows) for kind, some in _exposures(settings).items()}, rows)
     group, lit = _lit_part(field, np.arange(len(rows)))
-    logarithms = field.logarithms(read_band("projections", frames, rows))[..., lit.start : lit.stop]
-    lines = _mean(logarithms[:, row] for row in group).astype(np.float64)
+    logarithms = field.logarithms(read_band("projections", frames, rows))[:, group, lit.start : lit.stop]
     shift = _shift(settings, rows.start + int(group.sum()) / len(group)) - lit.start
+    lines = _mean((tamed(logarithms) if opposites else logarithms).transpose(1, 0, 2)).astype(np.float64)
     if opposites:
         views = opposites.views(dict(zip(frames, lines, strict=True)))
-        other = by_all_directions(views, search.center + shift, is_doubted)
-    else:
-        other = by_harmonics(np.take(angles_deg, frames), lines, search.center + shift)
-    if other is not None:
-        return other - shift
+        if other := by_all_directions(views, search.center + shift, is_doubted):
+            return other._replace(center=other.center - shift)
+    elif (center := by_harmonics(np.take(angles_deg, frames), lines, search.center + shift)) is not None:
+        return Other(center - shift)
     return _by_outlines(settings, read_band, search.center, count) if has_opaque_part(logarithms) else None
 
 
-def _by_outlines(settings: ScanSettings, read_band: ReadBand, center: float, count: int) -> float | None:
+def _by_outlines(settings: ScanSettings, read_band: ReadBand, center: float, count: int) -> Other | None:
     """Another centre, if a search that ignores the inside of what is opaque is sure of it.
 
     Views that lack the opaque part may pass for flats. So in a second try, every frame is kept."""
@@ -319,7 +321,7 @@ def _by_outlines(settings: ScanSettings, read_band: ReadBand, center: float, cou
     for own in (settings, replace(settings, keep_bad_frames=True)):
         search, _, rival, _ = _search(own, read_band, directions, count=count, tame=True)
         if not search.doubt and rival is None:
-            return search.center if abs(search.center - center) > SURE_WITHIN else None
+            return Other(search.center) if abs(search.center - center) > SURE_WITHIN else None
     return None
 
 

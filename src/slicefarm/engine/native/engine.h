@@ -107,6 +107,11 @@ typedef struct {
     float best_clearest, least_contrast;
     int32_t lit;    /* Whether any was not blank. */
     int32_t anchor; /* The opening's most typical line, from which the others are judged. */
+    float last[PARTS];   /* The means of the last good line. */
+    float pace;          /* The most that a part has changed from one line to the next, slowly forgotten. */
+    float hidden;        /* How much the level rose where the view was blocked. */
+    int32_t run, cause;  /* The lines since the last good one, and their verdict if a jump gave it. */
+    int32_t longest_run; /* So many lines may be left out for a jump. After that, the new picture is the sample. */
 } History;
 
 /* Consecutive projections on their way into the sums of consecutive rows. */

@@ -3,6 +3,7 @@
  * A verdict falls between a line's transform and its spreading, so the frames are read only once.
  */
 #include <math.h>
+#include <string.h>
 
 #include "engine.h"
 
@@ -13,6 +14,13 @@ static const float NEWEST = .25f;
 
 /* A flat has under this share of the least contrast that the sample has had. That must be some, and the flat bright. */
 static const float FLAT_CONTRAST = .25f, LEAST_CONTRAST = .01f, FLAT_LEVEL = .4f;
+
+/* A sample that turns by small steps changes by small steps, and comes and goes only by the `RIM` parts at each end.
+ * A jump further in is so many times its pace, and takes at least half of the light, or so deep a shadow. */
+enum { RIM = 2 };
+static const float BLOCKED_PACES = 8, BLOCKED = .7f, GONE_PACES = 3, GONE = .05f, FORGOTTEN = 1.f / 128;
+
+static inline float higher(float a, float b) { return a > b ? a : b; }
 
 static inline float deviation(const float *values, int count) {
     float sum = 0, squares = 0;
@@ -45,7 +53,59 @@ static Verdict verdict_on(const Reading *line, const History *past) {
     return sample_gone && brighter && fabsf(line->level) < FLAT_LEVEL ? NO_SAMPLE : GOOD;
 }
 
+/* Since the last good line. */
+typedef struct {
+    float level, least, most; /* The mean change of the parts, and its range. */
+} Step;
+
+static inline Step step_to(const Reading *line, const History *past) {
+    float total = 0, fall = -INFINITY, rise = -INFINITY;
+    UNROLLED for (int k = 0; k < PARTS; k++) {
+        const float step = line->means[k] - past->last[k];
+        total += step, fall = higher(fall, -step), rise = higher(rise, step);
+    }
+    return (Step){total / PARTS, -fall, rise};
+}
+
+/* A beam that drops dims every part, and a sample that slips brightens some. */
+static bool is_blocked(const Reading *line, const History *past, Step change) {
+    if (past->run) return change.level > past->hidden / 2 && change.most - change.least > BLOCKED / 2;
+    const float least = BLOCKED + BLOCKED_PACES * past->pace, steady = BLOCKED / 8 + past->pace;
+    if (!(change.most > least && change.least > -2 * steady)) return false;
+    bool is_hidden = false, is_open = false;
+    for (int k = 0; k < PARTS; k++) {
+        const float step = line->means[k] - past->last[k];
+        is_hidden |= k >= RIM && k < PARTS - RIM && past->last[k] < DARKER && step > least;
+        is_open |= past->last[k] < DARKER && step < steady;
+    }
+    return is_hidden && is_open;
+}
+
+/* The whole line is as even and as bright as a flat. */
+static bool has_gone(const Reading *line, const History *past, Step change) {
+    if (!(-change.least > GONE && fabsf(line->level) < FLAT_LEVEL)) return false;
+    float shadow = 0, uneven = 0, air = INFINITY;
+    for (int k = 0; k < PARTS; k++) air = -higher(-air, -past->last[k]);
+    for (int k = RIM; k < PARTS - RIM; k++) shadow = higher(shadow, past->last[k] - air);
+    for (int k = 0; k < PARTS; k++) uneven = higher(uneven, line->means[k] - line->clearest);
+    return shadow > GONE + GONE_PACES * past->pace && 8 * uneven < shadow && line->clearest < air + shadow / 8;
+}
+
+static Verdict verdict_on_jump(const Reading *line, History *past) {
+    if (past->run >= past->longest_run || (past->run && past->cause == GOOD)) return GOOD;
+    const Step change = step_to(line, past);
+    if (!past->run) past->hidden = change.level;
+    if (past->cause != NO_SAMPLE && is_blocked(line, past, change)) return NO_BEAM;
+    return past->cause != NO_BEAM && has_gone(line, past, change) ? NO_SAMPLE : GOOD;
+}
+
 static void learn(History *past, const Reading *line) {
+    const Step change = step_to(line, past);
+    const float steps = past->run < past->longest_run ? (float)past->run + 1 : 1;
+    const float pace = higher(change.most - change.level, change.level - change.least) / steps;
+    past->pace = higher(pace, past->pace - FORGOTTEN * past->pace);
+    memcpy(past->last, line->means, sizeof past->last);
+    past->run = 0;
     past->step += NEWEST * (fabsf(line->level - past->level) - past->step);
     past->level += NEWEST * (line->level - past->level);
     past->clearest += NEWEST * (line->clearest - past->clearest);
@@ -55,14 +115,18 @@ static void learn(History *past, const Reading *line) {
 
 void judge(Reading *line, History *past) {
     if (past->lit) {
-        line->verdict = verdict_on(line, past);
+        const Verdict plain = verdict_on(line, past);
+        past->cause = plain == GOOD ? verdict_on_jump(line, past) : GOOD;
+        line->verdict = plain == GOOD ? (Verdict)past->cause : plain;
     } else if (!line->blank) {
         /* Only now does it show whether the blank lines so far had no beam, or were the shadow of something opaque. */
         bool sudden = past->clearest <= DARKER || line->level < past->level - DARKER;
         line->verdict = sudden ? FIRST_LIGHT : GOOD;
-        *past = (History){line->level, line->clearest, 0, line->clearest, line->inner_contrast, true, 0};
+        /* Its pace is unknown, so jumps are not judged. */
+        *past = (History){line->level, line->clearest, 0, line->clearest, line->inner_contrast, .lit = true};
     }
     if (line->verdict == GOOD) learn(past, line);
+    else if (past->run < past->longest_run) past->run++;
 }
 
 void judge_opening(Reading *lines, int angles, int rows, History *histories) {

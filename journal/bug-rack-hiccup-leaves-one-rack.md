@@ -10,6 +10,6 @@ Found by two models that tested the cluster from outside. Scripts: `copies/rack_
 it hears of, each slice that it publishes, each scan that wakes, and each look at the running scans. What falls short is queued as a repair, which
 health, `can_lose` and `ready` count.
 
-**Cost.** While one of two racks runs but takes nothing, running scans are audited again and again, and health says `repairing`.
+**Cost.** While one of two racks runs but takes nothing, running scans were audited again and again, until [a later fix](bug-audits-repeat-while-a-rack-is-full.md).
 
 **Test.** `test_a_new_record_in_one_rack_is_a_repair_although_no_store_was_missed` in `tests/coordinator/test_spreading.py`.

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import random
+from unittest.mock import patch
 
 import pytest
 
@@ -98,6 +99,14 @@ async def test_an_old_scan_is_archived_although_a_store_keeps_restarting():
     world = await world_of(archive_dir="/archive", archive_after_s=1)
     (name,) = await world.run_scans(1)
     await world.until(lambda: world.start("s0") or world.has_moved(name), within_s=20)
+
+
+@in_no_time
+async def test_an_old_scan_is_archived_although_the_clock_was_far_behind_at_the_takeover():
+    with patch("time.time", return_value=-86400.0):
+        world = await world_of(archive_dir="/archive", archive_after_s=1)
+    (name,) = await world.run_scans(1)
+    await world.until(lambda: world.has_moved(name), within_s=20)
 
 
 @in_no_time

@@ -173,6 +173,19 @@ async def test_a_drain_that_does_not_fit_leaves_room_for_stalled_scans_and_new_o
     stage.open(angles=80)
 
 
+async def test_a_stalled_scan_gets_back_the_room_that_repairs_took_once_the_silent_store_returns():
+    stage = await without_one_of(3, 0.7)
+    paused, before = stage.open(angles=150), stage.single_copies()
+    stage.wait(70)
+    await stage.audit_all()
+    assert paused.state == "stalled" and stage.single_copies() < before
+    assert stage.disks.free_bytes("s1") < paused.unwritten_bytes
+    stage.disks.silent.clear()
+    await stage.audit_all()
+    stage.send(paused)
+    assert paused.state == "complete"
+
+
 def test_a_disk_that_other_programs_have_filled_past_the_mark_still_takes_repairs():
     stage = Stage(free_gb=50)
     stage.stores = {"total_bytes": int(1e12)}

@@ -1,6 +1,7 @@
 """Copies get into two racks, and the stores' fills even out."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
@@ -141,3 +142,27 @@ async def test_a_running_scans_frame_that_lost_its_slot_leaves_stores_that_hold_
     (held := world.disks.held[min(world.disks.members.keys() - holders)][scan.id]).add("flats.0.d2")
     await world.until(lambda: "flats.0.d2" not in held, within_s=20)
     assert scan.header.phase == "active" and world.copies() == {2}
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+@in_no_time
+async def test_a_scan_is_not_audited_again_while_the_other_rack_stays_full(has_ended):
+    world = await world_of(stores=4, racks=2, stall_after_s=1000)
+    free_bytes, scan = world.disks.free_bytes, world.open(angles=100)
+    world.disks.free_bytes = lambda store: free_bytes(store) * (store in ("s0", "s2"))
+
+    def send_one():
+        for slot in list(scan.unsaved)[:1]:
+            world.farm.frames.seen(scan, {slot: Record("d1", world.write(scan, slot))})
+
+    await world.send(scan) if has_ended else send_one()
+    await world.come_to_rest()
+    with patch.object(world.farm.audits, "finished", wraps=world.farm.audits.finished) as audited:
+        for _ in range(60):
+            send_one()
+            await asyncio.sleep(1)
+    assert not audited.called and world.farm.findings.in_one_rack
+    world.disks.held["s0"][scan.id].remove(min(world.blobs[scan.name]))
+    await world.until(lambda: world.copies() == {2}, within_s=20)
+    world.disks.free_bytes = free_bytes
+    await world.until(lambda: world.racks() == {2}, within_s=20)

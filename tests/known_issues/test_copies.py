@@ -1,23 +1,17 @@
 """Copies, room and erasing."""
 
-import contextlib
-import shutil
-
 from msgspec.structs import replace
 
 from checker.lab.copies import copies_in
 from slicefarm.coordinator.core.upkeep.room import Purpose
-from slicefarm.model.errors import Problem
 from tests.coordinator.stage import Stage, settings
-from tests.coordinator.test_reservations import stalled, wait_long
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.system.test_drains import urls_of
 from tests.system.test_rebuilding import lose_ledger
-from tests.system.test_retention import blobs_on
 from tests.system.test_reviving import rebuild
-from tests.system.test_tombstones import delete, running
+from tests.system.test_tombstones import running
 from tests.waiting import eventually
 
 
@@ -33,36 +27,6 @@ def test_a_store_that_is_nine_tenths_full_has_room_for_a_third_copy():
     assert room_bytes[Purpose.REPLACE] > 0
     with the_bug():
         assert room_bytes[Purpose.MOVE] > 0
-
-
-@open_bug
-def test_a_scan_that_was_abandoned_a_day_ago_keeps_no_other_out():
-    stage, _ = stalled()
-    for _ in range(24):
-        wait_long(stage, 3600)
-    with contextlib.suppress(Problem):
-        stage.accept("h/b", settings())
-    with the_bug():
-        assert stage.farm.catalog.active()
-
-
-@open_bug
-def test_a_deleted_scan_leaves_two_old_disks_by_itself(tmp_path):
-    with running(folder := tmp_path / "farm", stores=4) as farm:
-        farm.run(scan := random_scan())
-        holders = sorted({blob.store for blob in blobs_on(farm)})[:2]
-    for store in holders:
-        shutil.copytree(folder / store, tmp_path / store)
-    with running(folder, stores=4) as farm:
-        delete(farm, scan)
-        for store in holders:
-            farm.kill(store)
-            shutil.rmtree(folder / store)
-            shutil.copytree(tmp_path / store, folder / store)
-            farm.restart(store)
-        eventually(lambda: not blobs_on(farm) or "unconfirmed_deletions" in farm.get("/v1/cluster").text)
-        with the_bug():
-            eventually(lambda: not blobs_on(farm), patience_s=3)
 
 
 @open_bug

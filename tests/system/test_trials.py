@@ -9,7 +9,9 @@ from tests.system.commands import succeeds
 from tests.system.farm import found_in, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_kept_data import NEXT_SEARCH_S, running, warning
-from tests.system.test_retention import archived
+from tests.system.test_retention import archived, blobs_on
+from tests.system.test_tombstones import delete
+from tests.system.test_tombstones import running as with_stores
 from tests.waiting import eventually
 
 STORES, OTHERS = ["store-0", "store-1"], ["ledger-0", "coordinator-0"]
@@ -71,3 +73,32 @@ def test_stores_that_join_a_running_ledger_keep_what_it_deleted_before_until_tha
             return not found_in(folder, "store-*/blobs/*/pack")
 
         eventually(is_erased_once_confirmed, NEXT_SEARCH_S)
+
+
+def test_two_disks_from_before_a_deletion_keep_the_scan_since_they_may_be_the_real_ones(tmp_path):
+    """Up to the second stop, these are also the very steps by which two stores of a real cluster get old disks."""
+    with with_stores(folder := tmp_path / "farm", 4) as farm:
+        farm.run(scan := random_scan())
+        holders = sorted(copy.store for copy in blobs_on(farm) if copy.name.startswith("flats.0."))[:2]
+    shutil.copytree(folder, before := tmp_path / "before")
+
+    def put_back(name):
+        shutil.rmtree(folder / name)
+        (before / name).rename(folder / name)
+
+    with with_stores(folder, 4) as farm:
+        delete(farm, scan)
+        for store in holders:
+            farm.kill(store)
+            put_back(store)
+        for store in holders:
+            farm.restart(store)
+        eventually(lambda: scan.name in warning(farm, "unconfirmed_deletions"), NEXT_SEARCH_S)
+
+    for name in {*OTHERS, *(f"store-{number}" for number in range(4))}.difference(holders):
+        put_back(name)
+    for mark in folder.glob(f"*/{MARK_FILE}"):
+        mark.unlink()
+    with with_stores(folder, 4) as farm:
+        assert farm.get(f"{scan_path(scan.name)}/flats/0").content == scan.frames["flats"][0].tobytes()
+        farm.check(scan)

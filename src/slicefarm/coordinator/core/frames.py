@@ -49,7 +49,7 @@ class Frames:
         scan.silent_since_s = self._fleet.now_s
         holders = set[str]().union(*{record.holders for record in new.values()})
         has_lost_one = any(store not in self._fleet.stores or self._fleet.stores[store].lost for store in holders)
-        if has_lost_one or not self._fleet.are_spread(new.values()):
+        if has_lost_one or not self._fleet.are_spread(self._audits.unexplained(scan.id, new.values())):
             self._audits.add(scan.id, repair=True, not_before_s=self._fleet.now_s + _GATHER_REPAIRS_S)
         if not self._fleet.draining.isdisjoint(holders):  # Their copies may have moved before they were committed.
             self._audits.add(scan.id)

@@ -85,7 +85,8 @@ class Publishing:
             self._changed.update(zip(itertools.repeat(scan.id), new))
             self._fleet.meters.records.count(slices=len(new))
             scan.failures.slice_published()
-            if not (all(map(self._keeps_copies, holders)) and self._fleet.are_spread([shared.record])):
+            is_spread = self._fleet.are_spread(self._audits.unexplained(scan.home_id, [shared.record]))
+            if not (all(map(self._keeps_copies, holders)) and is_spread):
                 self._audits.add(scan.home_id, repair=True)  # No earlier audit knew of these.
             self._lifecycle.slices_published(scan)
             for repeated in [result for result in results if new.get(result.row, result) is not result]:

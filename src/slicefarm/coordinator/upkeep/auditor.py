@@ -25,7 +25,7 @@ from slicefarm.coordinator.core.scan_values import UNLOADABLE
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.absences import Absences
 from slicefarm.coordinator.core.upkeep.archiving import size_in
-from slicefarm.coordinator.core.upkeep.audits import RETRY_S, Outcome
+from slicefarm.coordinator.core.upkeep.audits import RETRY_S, Impasse, Outcome
 from slicefarm.coordinator.core.upkeep.draining import plan_hand_over
 from slicefarm.coordinator.core.upkeep.layouts import layout_of
 from slicefarm.coordinator.core.upkeep.repair import (
@@ -37,6 +37,7 @@ from slicefarm.coordinator.core.upkeep.repair import (
     spare_manifest,
     spares,
 )
+from slicefarm.coordinator.core.upkeep.room import openings
 from slicefarm.coordinator.core.upkeep.targets import Copy, Targets
 from slicefarm.coordinator.manifests import Written
 from slicefarm.coordinator.term import Term
@@ -290,6 +291,11 @@ class Auditor:
             self._complaints.add("No running store has room for a second copy", f"{repairs.short} in {scan.name!r}")
         unfinished = repairs.copies or repairs.short or recomputing or silent or not all_dropped
         at_risk = repairs.at_risk or recomputing or bool(silent)
+        if not (unfinished or repairs.waiting) and (repairs.in_one_rack or repairs.only_twice):
+            layout = self._layout({store: it.sound for store, it in listings.items()}, began.ended)
+            sizes = {targets.size_of(slot) for slot in (*records, "projections", "slices")}
+            holders = {frozenset(record.holders) for record in records.values()}
+            return Outcome(impasse=Impasse(layout, holders, sizes, openings(targets.spaces, sizes)))
         return Outcome(0 if copied else RETRY_S if unfinished else None, at_risk)
 
     def _awaited(self, silent: set[str]) -> set[str]:

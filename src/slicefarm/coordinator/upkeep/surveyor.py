@@ -62,6 +62,8 @@ class Surveyor:
     ) -> NoReturn:
         while True:
             began = time.monotonic()
+            if self._farm.audits.impasses:
+                self._farm.audits.room_seen(self._farm.upkeep.spaces())
             with self._complaints.noting(f"Cannot look at {subject} just now"):
                 await look()
             self._term.act()
@@ -81,6 +83,7 @@ class Surveyor:
                 await asyncio.sleep(IDLE_S)
 
         self.surveys_begun += 1
+        self._planner.wall_clock_read(time.time())
         try:
             await run_together(self._survey(was_due=self._planner.survey_begun()), until_due())
         finally:

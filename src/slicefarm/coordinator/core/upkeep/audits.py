@@ -10,11 +10,15 @@ Work in the archive has a queue of its own, since that may hang. Erasing has eve
 is under way goes first.
 """
 
+import functools
 import itertools
 import math
 from collections import Counter, OrderedDict
-from collections.abc import Collection, Container, Iterator
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 from dataclasses import dataclass
+
+from slicefarm.coordinator.core.upkeep.room import Purpose, Space, openings
+from slicefarm.model.records import Record
 
 RETRY_S = 1.0
 _KINDS = list(itertools.product((True, False), (False, True)))
@@ -24,10 +28,21 @@ _OVERDUE_S = 600.0
 
 
 @dataclass(frozen=True)
+class Impasse:
+    """A scan lacks only copies that no store has room for. Another audit would find just that, until this changes."""
+
+    layout: str
+    holders: Container[frozenset[str]]
+    sizes_bytes: Collection[float]
+    openings: set[tuple[str, Purpose, float]]
+
+
+@dataclass(frozen=True)
 class Outcome:
     again_in_s: float | None = None
     at_risk: bool | None = False
     """Whether something may still be on only one machine. None if the audit could not tell."""
+    impasse: Impasse | None = None
 
 
 @dataclass
@@ -80,6 +95,7 @@ class Audits:
 
         Only the next survey ends that, so no repair goes uncounted between the grace's end and its turn.
         """
+        self.impasses: dict[str, Impasse] = {}
         self._turns_taken = 0
         self._waiting: dict[str, _Turn] = {}
         self._queues = {kind: _Queue() for kind in _KINDS}
@@ -108,6 +124,17 @@ class Audits:
 
     def is_pending(self, scan_id: str) -> bool:
         return scan_id in self._waiting or scan_id in self._running
+
+    def room_seen(self, spaces: Mapping[str, Space]) -> None:
+        now = functools.cache(lambda size_bytes: openings(spaces, [size_bytes]))
+        for scan_id, it in list(self.impasses.items()):
+            if not all(now(size_bytes) <= it.openings for size_bytes in it.sizes_bytes):
+                del self.impasses[scan_id]
+
+    def unexplained(self, scan_id: str, records: Iterable[Record]) -> Iterable[Record]:
+        """Without those whose holders an impasse accounts for."""
+        impasse = self.impasses.get(scan_id)
+        return [it for it in records if frozenset(it.holders) not in impasse.holders] if impasse else records
 
     def waits_for_archive(self, scan_id: str) -> bool:
         return scan_id in self._in_archive or any(scan_id in queue for queue in self._for_archive)
@@ -215,6 +242,8 @@ class Audits:
                 self._queue_for_archive(scan_id, self._to_begin if again_in_s else self._to_go_on, now_s + again_in_s)
             return
         turn = self._running.pop(scan_id)
+        self.impasses.pop(scan_id, None)
+        self.impasses |= {scan_id: outcome.impasse} if outcome.impasse else {}
         if outcome.again_in_s is not None:
             self.add(scan_id, turn.repair if outcome.at_risk is None else outcome.at_risk, now_s + outcome.again_in_s)
             self._waiting[scan_id].began_s = turn.began_s

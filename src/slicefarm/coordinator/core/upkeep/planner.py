@@ -12,6 +12,8 @@ import re
 from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from slicefarm.blobs.protocol import SCAN_ID_PATTERN
 from slicefarm.coordinator.core.catalog_view import CatalogView
 from slicefarm.coordinator.core.fleet import STORE_LOST_S, Fleet
@@ -53,6 +55,8 @@ class Planner:
     _excused: set[str] = field(default_factory=set)
     _boots: dict[str, str] = field(default_factory=dict)
     _alert_until_s: float = 0
+    _clock_step_s: float = 0
+    """By which the wall clock has been set since the takeover."""
     _racks: int = 2
     _failing_s: dict[str, tuple[float, float]] = field(default_factory=dict)
     """When a store first failed to answer, and last."""
@@ -78,6 +82,9 @@ class Planner:
             if self._boots.setdefault(report.name, report.boot) != report.boot:
                 self._boots[report.name], self._alert_until_s = report.boot, fleet.now_s + _ALERT_S
 
+    def wall_clock_read(self, unix_s: float) -> None:
+        self._clock_step_s = unix_s - self._unix_s()
+
     def survey_begun(self) -> bool:
         """Returns whether it was due. It then counts as a repair until it ends, and running scans go first."""
         audits = self._audits
@@ -100,7 +107,9 @@ class Planner:
         differing = {name for name, header in headers.items() if not has_layout(header, summaries, members, draining)}
         whole = list[str]()
         for name, header in headers.items():
-            if name in differing or self.has_work(name, header):
+            impasse = None if self._audits.surveying else self._audits.impasses.get(header.id)
+            is_stuck = impasse and has_layout(replace(header, layout=impasse.layout), summaries, members, draining)
+            if (name in differing and not is_stuck) or self.has_work(name, header):
                 # Reported losses need not hold up those who wait for repairs.
                 is_news = bool(header.layout) and name in differing and name not in self._losses
                 is_news &= header.id != self._balancing.scan_id
@@ -108,7 +117,7 @@ class Planner:
                 self._audits.add(
                     header.id, repair=self._audits.surveying or is_news, routine=is_routine, group=group_of(name)
                 )
-            elif header.ended and not header.archive:
+            elif header.ended and not (header.archive or is_stuck):
                 whole.append(header.id)
             if self.belongs_in_archive(header):
                 self._audits.add_in_archive(header.id)
@@ -117,10 +126,11 @@ class Planner:
 
     def running_scan_listed(self, scan: Stored, lacking: set[str], silent: Collection[str]) -> None:
         """`lacking` are the holders that did not list a sound copy of one of its records."""
-        falls_short = lacking - self.just_stopped(silent) or not self._fleet.are_spread(scan.records.values())
+        records = self._audits.unexplained(scan.id, scan.records.values())
+        falls_short = lacking - self.just_stopped(silent) or not self._fleet.are_spread(records)
         if (falls_short or scan.name in self._losses) and scan.id in self._catalog.running:
             self._audits.add(scan.id, repair=scan.name not in self._losses)
-        elif scan.name in self._findings.only_twice:
+        elif scan.name in self._findings.only_twice and scan.id not in self._audits.impasses:
             self._audits.add(scan.id)
 
     def stores_listed(self, folders: Mapping[str, Collection[str]], headers: Mapping[str, Header]) -> None:
@@ -165,7 +175,7 @@ class Planner:
     def belongs_in_archive(self, header: Header) -> bool:
         """Of a stored scan. The wall clock decides only when. A segment goes only with its series."""
         after_s = self._config.archive_after_s
-        is_old = after_s is not None and self._unix_s() - (header.accepted_at or 0) > after_s
+        is_old = after_s is not None and self._unix_s() + self._clock_step_s - (header.accepted_at or 0) > after_s
         return bool(header.archive) or (header.ended and is_old and not is_inner(header.id))
 
     def just_stopped(self, silent: Iterable[str]) -> set[str]:

@@ -5,7 +5,7 @@ leave depends on its purpose. A high-water mark keeps an outage or a drain from 
 """
 
 import enum
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
 from slicefarm.coordinator.core.admitting.reservations import reserved_in
@@ -35,6 +35,17 @@ class Space:
     fill: float = 0
     """The used share of its disk."""
     total_bytes: float = 0
+
+
+def openings(spaces: Mapping[str, Space], sizes_bytes: Iterable[float]) -> set[tuple[str, Purpose, float]]:
+    """Which stores have room for one blob of which size, and for what."""
+    return {
+        (store, purpose, size_bytes)
+        for size_bytes in sizes_bytes
+        for store, space in spaces.items()
+        for purpose, room_bytes in space.room_bytes.items()
+        if room_bytes >= size_bytes
+    }
 
 
 def spaces_of(fleet: Fleet, catalog: Catalog) -> dict[str, Space]:

@@ -12,7 +12,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from checker.campaign import HISTORY, SCRATCH, Tally, describe, run_campaign
+from checker.campaign import HISTORY, SCRATCH, Tally, describe, run_campaign, run_seed
 from checker.crowd import crowd_cluster, run_crowd
 from checker.day import DAY_LAYOUT, PERIODS, run_day
 from checker.history import History
@@ -28,8 +28,9 @@ from checker.lab.scarcity import GUPS_BESIDE_MEMORY, short_of
 from checker.lab.system import why_impossible
 from checker.overload import WORKERS, overload_layout, run_overload
 from checker.run import run_against, run_in_lab
+from checker.series import ALL_KINDS as ALL_SERIES_KINDS
 from checker.series import KINDS as SERIES_KINDS
-from checker.series import judge_series, run_series
+from checker.series import run_series
 from checker.shares import SHARES_LAYOUT, run_shares
 from checker.workload.client import Access, Client, connect
 from slicefarm.net.event_loop import run_loop
@@ -137,12 +138,10 @@ def series(
     seed: int = 0, kinds: Kinds = SERIES_KINDS, ledger: Ledger = Ledger.any, out: Out = RESULTS / "series"
 ) -> None:
     """Send a series under seeded faults, and judge each volume as a scan."""
-    if not {*kinds.split(",")} <= {*SERIES_KINDS.split(",")}:
-        raise typer.BadParameter(f"Choose among {SERIES_KINDS}.", param_hint="--kinds")
-    plan = draw_plan(seed, kinds.split(","), ledger.is_etcd)
-    with _recording(out) as history, _on_loopback(plan.layout, out) as cluster:
-        asyncio.run(run_series(seed, plan, cluster, history))
-    _conclude(history, judge_series(history))
+    for kind in kinds.split(","):
+        if reason := why_impossible(kind) if kind in ALL_SERIES_KINDS.split(",") else f"use only {ALL_SERIES_KINDS}":
+            raise typer.BadParameter(f"Leave out {kind!r}: {reason}.", param_hint="--kinds")
+    _conclude(*run_seed(seed, kinds.split(","), out, ledger.is_etcd, series=True))
 
 
 @app.command()
@@ -181,12 +180,15 @@ def lab(
     ledger: Ledger = Ledger.any,
     out: Out = RESULTS,
     private: bool = False,
+    series: bool = False,
 ) -> None:
     """One run of a campaign, which starts it in namespaces of its own."""
     plan = draw_plan(seed, kinds.split(","), ledger.is_etcd)
     with _recording(out) as history:
         (out / "plan.txt").write_text(pprint.pformat([plan, *plan.in_parts, *plan.at_a_facility], width=160))
-        run_loop(run_in_lab(seed, plan, Cluster(plan.layout, scratch, out, private), history))
+        run_loop(
+            (run_series if series else run_in_lab)(seed, plan, Cluster(plan.layout, scratch, out, private), history)
+        )
 
 
 @contextlib.contextmanager

@@ -15,6 +15,7 @@ from checker.judge.story import stories
 from checker.judge.timing import lone_outages, longest_fetch_s, longest_silence_s
 from checker.lab.plan import AT_A_FACILITY, EVERY_ROLE, IN_PARTS, KINDS
 from checker.lab.system import PRIVATE, why_unprivileged
+from checker.series import judge_series
 
 HISTORY = "history.jsonl"
 SCRATCH = Path("/dev/shm")
@@ -22,18 +23,29 @@ _RARE_ANSWERS = ("in_use", "no_archive", "share", "forbidden", "unauthorized", "
 LEDGER_FLAGS = {None: [], True: ["--ledger", "etcd"], False: ["--ledger", "sqlite"]}
 
 
-def run_seed(seed: int, kinds: list[str], out: Path, etcd: bool | None = None) -> tuple[History, Verdict]:
+def run_seed(
+    seed: int, kinds: list[str], out: Path, etcd: bool | None = None, series: bool = False
+) -> tuple[History, Verdict]:
     """Leaves the history, the plan, every node's log and the whole verdict in `out`, which must be empty."""
     out.mkdir(parents=True, exist_ok=True)
     private = why_unprivileged() is None
     with tempfile.TemporaryDirectory(prefix="checker-", dir=SCRATCH) as scratch, (out / "lab.log").open("w") as log:
-        command = ["env", "CHECKER_LAYERS=1", sys.executable, "-m", "checker", "lab", "--seed", str(seed)]
-        command += ["--kinds", ",".join(kinds)]
+        command = [
+            "env",
+            *["CHECKER_LAYERS=1"] * (not series),
+            sys.executable,
+            "-m",
+            "checker",
+            "lab",
+            "--seed",
+            str(seed),
+        ]
+        command += ["--kinds", ",".join(kinds), *["--series"] * series]
         command += ["--out", str(out.resolve()), "--scratch", scratch, *LEDGER_FLAGS[etcd]]
         command = [*PRIVATE, *command, "--private"] if private else command
         code = subprocess.run(command, stdout=log, stderr=log, cwd=Path(__file__).parent.parent).returncode
     history = History.load(out / HISTORY) if (out / HISTORY).exists() else History()
-    verdict = judge(history)
+    verdict = judge_series(history) if series else judge(history)
     if code:
         verdict["run_failed"] = (out / "lab.log").read_text().splitlines()[-12:] or [f"exit code {code}"]
     (out / "verdict.txt").write_text(evidence(history, verdict, examples=len(history.entries) + 12))

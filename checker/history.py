@@ -200,6 +200,8 @@ class Audit(Entry, frozen=True, kw_only=True):
     archive: list[Archived] = []
     ended_copies: int = 2
     """How many the cluster promises of a scan that has ended."""
+    series: list[str] = []
+    """If the stores should hold just one series, its frames and slices. They may lie in any of its folders."""
 
 
 class Remains(Entry, frozen=True, kw_only=True):

@@ -6,13 +6,13 @@ import functools
 import os
 import random
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from pathlib import Path
 
 import msgspec
 
 from checker.history import Audit, Call, Declared, Drained, Fault, History, Remains, Restart
-from checker.judge.copies import UNSEEN, archive_matches, no_orphans, two_copies
+from checker.judge.copies import UNSEEN, archive_matches, no_orphans, stores_can_rebuild, two_copies
 from checker.lab.cluster import REPAIR_WITHIN_S, Cluster
 from checker.lab.facility import Facility
 from checker.lab.faults import WARM_UP_S, Saboteur
@@ -159,7 +159,7 @@ async def _drained(cluster: Cluster, client: Client, store: str) -> Drained:
     return Drained(store=store, at_s=history.now_s(), done=done, copies=copies)
 
 
-async def settled_audit(cluster: Cluster, client: Client) -> Audit:
+async def settled_audit(cluster: Cluster, client: Client, series: Sequence[str] = ()) -> Audit:
     """Scrubbing and clean-up run in the background, so look until the disks are right or time is up."""
     history = client.history
     scans = [scan for scan in history.all(Declared) if not scan.hoarded]
@@ -170,11 +170,13 @@ async def settled_audit(cluster: Cluster, client: Client) -> Audit:
             copies=cluster.copies(),
             archive=cluster.archived(),
             ended_copies=2 + cluster.layout.in_racks,
+            series=list(series),
         )
         trial = History(
             [*(each for each in history.entries if isinstance(each, Declared | Call | Fault | Restart)), audit]
         )
-        if audit.at_s > deadline_s or not [*two_copies(trial), *no_orphans(trial), *archive_matches(trial)]:
+        rules = two_copies, stores_can_rebuild, no_orphans, archive_matches
+        if audit.at_s > deadline_s or not any(breach for rule in rules for breach in rule(trial)):
             return audit
         await asyncio.sleep(1)
         await asyncio.gather(*(client.status(client.endpoints[0], scan.scan) for scan in scans))

@@ -9,6 +9,7 @@ import random
 from dataclasses import replace
 from typing import Any
 
+import aiohttp
 import msgspec
 
 from checker.history import Action, Call, History
@@ -16,6 +17,7 @@ from checker.judge import Verdict, judge
 from checker.lab.cluster import Cluster
 from checker.lab.faults import Saboteur
 from checker.lab.plan import Plan
+from checker.run import settled_audit
 from checker.workload.client import Client
 from checker.workload.detector import Detector
 from checker.workload.mix import FINISH_WITHIN_S, READS_PER_S, SCANS_AT_ONCE
@@ -23,7 +25,10 @@ from checker.workload.readers import POLL_S, browse, probe_apart, read_everythin
 from checker.workload.scans import Scan, noisy_scan, references
 
 KINDS = "kill,pause,empty,old"
-"""Not `flip`: scrubbing takes minutes over so many blobs, and the lab waits one for damage to be mended."""
+"""Those that a seed draws from, unless others are named."""
+ALL_KINDS = f"{KINDS},flip,partition,one_way,pair,power"
+_SCRUBBING_S = 900
+"""A store may get 140,000 blobs. It reads 500 a second, and may have to end a pass, rest as long, and make another."""
 _NAME, _SHAPE = "check/series", (32, 13, 32)
 _STRIDE, _FIRST, _MOST_VOLUMES, _BATCH = 2048, 2032, 100, 64
 
@@ -43,6 +48,13 @@ class _VolumesAsScans(Client):
         elif path.startswith("/projections/"):
             path = f"/projections/{_start_of(int(scan.rpartition('/')[2])) + int(path.rpartition('/')[2])}"
         return await self._request(action, method, url, f"/v1/scans/{_NAME}{path}", scan=scan, **rest)
+
+    def _understand(self, action: Action, name: str, reply: aiohttp.ClientResponse, content: bytes) -> dict[str, Any]:
+        facts = super()._understand(action, name, reply, content)
+        if (report := facts.get("report")) and name != _NAME and "projections" in report.missing_frames:
+            start = _start_of(int(name.rpartition("/")[2]))
+            report.missing_frames["projections"] = [index - start for index in report.missing_frames["projections"]]
+        return facts
 
     async def fill(self, url: str, indexes: range, pixels: bytes) -> Call:
         """Sends projections that no window uses."""
@@ -68,6 +80,12 @@ class _Sender:
     @property
     def projections(self) -> int:
         return _start_of(len(self.detectors) - 1) + _SHAPE[0]
+
+    @property
+    def blobs(self) -> list[str]:
+        """All that the finished series has."""
+        slices = (f"slices/{number}" for number in range(len(self.detectors) * _SHAPE[1]))
+        return [*{*self._first.frames, *(f"projections/{index}" for index in range(self.projections))}, *slices]
 
     async def keep_starting(self, sending: asyncio.TaskGroup) -> None:
         room = asyncio.Semaphore(SCANS_AT_ONCE)
@@ -103,11 +121,13 @@ class _Sender:
 
 async def run_series(seed: int, plan: Plan, cluster: Cluster, history: History) -> None:
     """Running out of time is not an error here: the judge finds what is unfinished."""
+    cluster.scrubbing_s = _SCRUBBING_S
     async with cluster.running(history) as plain, asyncio.TaskGroup() as group:
         sender, rng = _Sender(client := plain.as_a(_VolumesAsScans), seed), random.Random(seed)
         beside = [
             *map(group.create_task, (cluster.supervise(history), browse(client, sender.readable, rng, READS_PER_S)))
         ]
+        saboteur = Saboteur(cluster, plain, plan)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(FINISH_WITHIN_S) as limit:
                 async with asyncio.TaskGroup() as sending:
@@ -117,21 +137,23 @@ async def run_series(seed: int, plan: Plan, cluster: Cluster, history: History) 
                     await wait_until(client, sender.readable[0].name, lambda status: status.state == "complete")
                     limit.reschedule(None)
                     beside.append(group.create_task(probe_apart(client, sender.readable[0])))
-                    await Saboteur(cluster, plain, plan).run()
+                    await saboteur.run()
                     starter.cancel()
                     limit.reschedule(asyncio.get_running_loop().time() + FINISH_WITHIN_S)
                 await client.insist(client.finish, sender.projections)
                 await wait_until(client, _NAME, lambda status: status.state == "complete")
                 await asyncio.gather(*(read_everything(client, volume) for volume in sender.readable))
                 await asyncio.gather(*(read_some(client, volume, rng) for volume in sender.readable))
-        for task in beside:
+        for task in beside[1:]:
             task.cancel()
+        await saboteur.wait_until_tidy()
+        history.add(await settled_audit(cluster, client, sender.blobs))
+        beside[0].cancel()
     history.entries += await references([detector.reference for detector in sender.detectors], at_once=3)
 
 
 def judge_series(history: History) -> Verdict:
     verdict = judge(history)
-    verdict.pop("stalls_reported", None)  # A volume lists its missing projections by their numbers in the series.
     last = [None, *(call.report for call in history.all(Call) if call.scan == _NAME and call.report)][-1]
     if not (last and last.state == "complete" and last.final_volumes == last.volumes):
         verdict.setdefault("everything_finishes", []).append(f"{_NAME} did not finish: {last}")

@@ -36,6 +36,7 @@ SCAN_RULES: Sequence[Callable[[Story], Iterator[str]]] = (
 )
 CLUSTER_RULES: Sequence[Callable[[History], Iterator[str]]] = (
     copies.two_copies,
+    copies.stores_can_rebuild,
     copies.no_orphans,
     copies.archive_matches,
     copies.no_false_alarm,

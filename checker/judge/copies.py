@@ -13,12 +13,23 @@ from slicefarm.model.scan import FRAME_KINDS
 UNSEEN = "unseen"
 """The kind of a fault that stands for any that someone else injects."""
 _HIDE_THE_ARCHIVE = ("unmount", "power", "last_copy")
-_LASTING = ("empty", "old", "flip", "foreign", "bad_sector", "flip_lines", "lost_rack", "two_disks")
+_LASTING = (
+    "empty",
+    "old",
+    "flip",
+    "foreign",
+    "bad_sector",
+    "flip_lines",
+    "lost_rack",
+    "two_disks",
+    "shared_machine",
+    "moved_store",
+)
 _CUTS = ("partition", "one_way", "pair", "unheard")
 _CUT_ONE_LINK = ("pair", "cut_then_kill")
 """With a coordinator and a store at each end, both stores are unheard, but the leader loses only one."""
 _LEAVE_A_STORE_RUNNING = ("clock", "full_shared", *_CUTS)
-_LEAVE_A_DISK_ALONE = ("clock", "pause", "slow", *_CUTS)
+_LEAVE_A_DISK_ALONE = ("clock", "pause", "silent_rack", "slow", *_CUTS)
 _SIDECARS = ("declaration/", "winners/")
 """No scan of the checker has measured angles."""
 
@@ -38,6 +49,14 @@ def two_copies(history: History) -> Iterator[str]:
                 yield f"the copies of {folder}/{blob} differ at {audit.at_s:.1f}: {copies}"
         for blobs in filter(None, _expected(history, audit) - _held(audit)):
             yield f"no folder holds exactly one scan's {_summary(blobs)} at {audit.at_s:.1f}"
+
+
+def stores_can_rebuild(history: History) -> Iterator[str]:
+    """Without one of these, a lost ledger would take the frames with it. `two_copies` counts their copies."""
+    for audit in history.all(Audit):
+        named = {copy.folder for copy in audit.copies if copy.file.startswith(("manifest.", "declaration."))}
+        for folder in {copy.folder for copy in audit.copies if copy.file.startswith(FRAME_KINDS)} - named:
+            yield f"{folder} has frames, but neither a manifest nor a declaration, at {audit.at_s:.1f}"
 
 
 def no_orphans(history: History) -> Iterator[str]:
@@ -150,7 +169,8 @@ def _held(audit: Audit) -> Counter[frozenset[str]]:
     folders = defaultdict(set)
     for folder, blob in _by_blob(audit):
         folders[folder].add(blob)
-    return Counter(frozenset(blobs - _describing(blobs)) for blobs in folders.values())
+    held = [frozenset(blobs - _describing(blobs)) for blobs in folders.values()]
+    return Counter([frozenset[str]().union(*held)] if audit.series else held)
 
 
 def _describing(blobs: set[str]) -> set[str]:
@@ -159,6 +179,8 @@ def _describing(blobs: set[str]) -> set[str]:
 
 
 def _expected(history: History, audit: Audit) -> Counter[frozenset[str]]:
+    if audit.series:
+        return Counter([frozenset(audit.series)])
     return Counter(blobs for _, blobs, archived in _kept(history, audit) if not archived)
 
 

@@ -43,7 +43,7 @@ class Process:
 
     def __init__(self, node: Node, command: list[str], disk: Folder, clock: Clock, log: Path) -> None:
         self.node, self.disk, self.clock = node, disk, clock
-        self._command, self._log = command, log
+        self.command, self._log = command, log
         self.task_errors = TaskErrors(log.with_suffix(".errors"))
         self.release: Path | None = None
         """The folder of another release, to run from its next start on."""
@@ -58,7 +58,7 @@ class Process:
                 environment["PYTHONPATH"] = os.pathsep.join(folders)
             with self._log.open("ab") as log:
                 self._child = subprocess.Popen(
-                    self._command, stdout=log, stderr=log, env=environment, start_new_session=True
+                    self.command, stdout=log, stderr=log, env=environment, start_new_session=True
                 )
 
     def note(self, text: str) -> None:
@@ -128,6 +128,8 @@ class Cluster:
     def __init__(self, layout: Layout, scratch: Path, logs: Path, private: bool) -> None:
         """`private` says that this process runs under `system.PRIVATE`, and may make hosts and disks."""
         self.layout, self.scratch, nodes = layout, scratch, layout.nodes()
+        self.scrubbing_s = 0.0
+        """How much longer damage may last, in a run with so many blobs that a store needs minutes to read them."""
         self.machines = sorted({node.machine for node in nodes})
         if private:
             call("ip", "link", "set", "lo", "up")
@@ -178,6 +180,17 @@ class Cluster:
             for process in self.processes + self.spares:
                 process.kill()
 
+    def successor_of(self, old: Process) -> Process:
+        """The same store at another port, on a new disk. Both files name that from now on."""
+        name = old.node.name
+        disk, logs = type(old.disk)(self.scratch / f"{old.disk.root.name}-moved"), self.config_file.parent
+        for file in (self.config_file, self.grown_file):
+            config = msgspec.toml.decode(file.read_bytes())
+            for entry in (entry for entry in config["stores"] if entry["name"] == name):
+                entry |= {"port": entry["port"] + 2, "data_dir": str(disk.data_dir)}
+            file.write_bytes(msgspec.toml.encode(config))
+        return Process(old.node, old.command, disk, old.clock, logs / f"{name}-moved.log")
+
     def operator(self) -> AsyncClient:
         return AsyncClient(self.access.endpoints, self.access.token, authority=self.access.authority)
 
@@ -200,9 +213,9 @@ class Cluster:
     ) -> bool:
         """Until the damaged copies are gone, and the cluster has called itself whole (or `tidy`) for over a second."""
         start_s = unsettled_s = client.history.now_s()
-        obstacle, is_settled = "", False
+        obstacle, is_settled, within_s = "", False, REPAIR_WITHIN_S + self.scrubbing_s * bool(damaged)
         # Time alone proves nothing: a checker that is short of CPU may sleep through all of it.
-        while (now_s := client.history.now_s()) < start_s + REPAIR_WITHIN_S:
+        while (now_s := client.history.now_s()) < start_s + within_s:
             if is_settled and now_s >= unsettled_s + 1.3:
                 break
             unmended = [copy for copy, bad in damaged.items() if copy.read_bytes().startswith(bad)]
@@ -210,7 +223,7 @@ class Cluster:
                 obstacle, unsettled_s = found, client.history.now_s() + 0.2
             is_settled = not found
             await asyncio.sleep(0.2)
-        done = now_s < start_s + REPAIR_WITHIN_S
+        done = now_s < start_s + within_s
         client.history.add(Repair(start_s=start_s, end_s=now_s, done=done, obstacle=obstacle))
         return done
 

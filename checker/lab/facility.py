@@ -10,7 +10,8 @@ import msgspec
 from checker.history import Audit
 from checker.lab.cluster import REPAIR_WITHIN_S, Cluster, Process
 from checker.lab.faults import WARM_UP_S, Saboteur
-from checker.lab.plan import Step
+from checker.lab.placement import Misplacing
+from checker.lab.plan import ON_PLACEMENT, Step
 from checker.lab.system import call
 from checker.lab.upgrades import Upgrade
 from checker.workload.client import Client
@@ -21,6 +22,7 @@ class Facility:
     def __init__(self, saboteur: Saboteur, cluster: Cluster, client: Client) -> None:
         self._saboteur, self._cluster, self._client = saboteur, cluster, client
         self._upgrade = Upgrade(saboteur, cluster, self.wait_until_ready)
+        self._misplacing = Misplacing(saboteur, cluster, client, self._destroy, self._slicefarm)
 
     async def take(self, step: Step, settled: Audit) -> None:
         rng = random.Random(step.seed)
@@ -31,6 +33,8 @@ class Facility:
         if step.kind == "lost_rack":
             rack = (await self._leader()).node.rack
             await self._destroy(step, [process for process in self._cluster.processes if process.node.rack == rack])
+        elif step.kind in ON_PLACEMENT:
+            await self._misplacing.take(step, rng)
         elif step.kind == "mixed_versions":
             await self._upgrade.take_next_stage(rng)
             await asyncio.sleep(step.for_s)

@@ -36,6 +36,8 @@ class Layout:
     """On loopback too. Machines with addresses of their own always use it."""
     in_racks: bool = field(default=False, repr=False)
     """A facility: seven stores in three racks, and two spare nodes. Left out of the text, which seeds other choices."""
+    in_two_racks: bool = field(default=False, repr=False)
+    """Only the stores have racks. The first has three, of which two share a machine, and the second has two."""
 
     def nodes(self) -> list[Node]:
         if self.in_racks:
@@ -51,6 +53,9 @@ class Layout:
             for role, count in counts.items()
             for index in range(count)
         ]
+        if self.in_two_racks:
+            nodes = [node for node in nodes if node.role != "store"]
+            nodes += [Node(f"store-{n}", "store", f"store-{max(1, n)}", rack=f"rack-{n // 3}") for n in range(5)]
         if self.shared:
             nodes.append(Node("store-twin", "store", "tier-0"))
         for index in range(self.workers):

@@ -34,12 +34,15 @@ CLAIMS = ("can_lose", "ready")
 IN_PARTS = {f"{kind}_in_parts": kind for kind in ("kill", "pause", "empty", "partition", "power")}
 """After the sequel, each hits a wide scan of its own once some of its sectors are on the stores."""
 KINDS = [*TARGETS, *SECOND_FAULTS, *ON_ERASURES, "rollback", *SEQUELS, *CLAIMS, *IN_PARTS]
+ON_PLACEMENT = ("silent_rack", "shared_machine", "moved_store", "cancelled_series")
+"""They tempt the cluster to count on a misplaced copy, or to drop one. By themselves they need only two racks."""
 AT_A_FACILITY: dict[str, tuple[Role, ...]] = {
     "lost_rack": ("store",),
     "two_disks": ("store",),
     "join": ("store", "coordinator"),
     "leave": ("store", "coordinator"),
     "mixed_versions": ("store",) * 3,  # The three stages of one upgrade, which may have other steps between them.
+    **dict.fromkeys(ON_PLACEMENT, ("store",)),
 }
 """They need a larger cluster or more time, so they have runs of their own, in which they come one after the other."""
 CUTS = ("partition", "one_way", "pair")
@@ -90,15 +93,17 @@ class Plan:
 
 def draw_plan(seed: int, kinds: list[str], etcd: bool | None = None) -> Plan:
     if AT_A_FACILITY.keys() >= {*kinds} > set():
-        return _draw_at_a_facility(seed, kinds)
+        return _draw_at_a_facility(seed, kinds, etcd)
     plan = _draw_to_the_sequel(seed, [kind for kind in kinds if kind not in IN_PARTS], etcd)
     return replace(plan, in_parts=_draw_in_parts(seed, kinds, plan.layout))
 
 
-def _draw_at_a_facility(seed: int, kinds: list[str]) -> Plan:
+def _draw_at_a_facility(seed: int, kinds: list[str], etcd: bool | None) -> Plan:
     rng = random.Random(f"facility {seed}")
     in_racks = kinds != ["mixed_versions"]
     layout = Layout(in_racks=in_racks, gups=rng.choice([None, 0.02, 0.02]), task_rows=rng.choice([None, 4, 16]))
+    if {*kinds} <= {*ON_PLACEMENT}:
+        layout = replace(layout, in_racks=False, in_two_racks=True, etcd=rng.random() < 0.5 if etcd is None else etcd)
     steps = [
         Step(kind, role, rng.uniform(0, 3), rng.uniform(1, 6), rng.getrandbits(32))
         for kind in kinds

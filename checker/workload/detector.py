@@ -55,7 +55,8 @@ class Detector:
         self.client.history.add(self.scan.declared())
         await self._open()
         await self.stream(frames[: (first := 2 * len(frames) // 3)], untidy=False)
-        while len(await self.client.rows_with_parts(name)) < self.scan.rows:
+        gets_parts = not self.scan.searched or "flats/1" in frames  # Any other scan has only the exact pass.
+        while gets_parts and len(await self.client.rows_with_parts(name)) < self.scan.rows:
             await asyncio.sleep(0.1)
         await asyncio.gather(fault(), self.stream(frames[first:], untidy=False))
         await self.wait_for("complete")

@@ -63,11 +63,9 @@ class Workload:
         return False
 
     async def send_in_parts(self, fault: Callable[[], Awaitable[None]]) -> None:
-        """A scan that is wide enough for sectors. Half of them have no centre, and so need two flats to get any."""
-        name, seed = f"{self.group}/wide-{len(self.scans)}", self._rng.getrandbits(32)
-        searched = self._rng.random() < 0.5
-        scan = noisy_scan(name, seed, (144, 4, 512), seconds=5, least_flats=1 + searched)
-        await self._detector(replace(scan, searched=searched)).send_through(fault)
+        """A scan that is wide enough for sectors. Half of them have no centre."""
+        scan = noisy_scan(f"{self.group}/wide-{len(self.scans)}", self._rng.getrandbits(32), (144, 4, 512), seconds=5)
+        await self._detector(replace(scan, searched=self._rng.random() < 0.5)).send_through(fault)
 
     async def revisit(self, seconds: float) -> None:
         """Reads and contests the old scans, without insisting on answers."""

@@ -123,13 +123,7 @@ def stack(frames: dict[str, Pixels], kind: str) -> list[Pixels]:
 
 
 def noisy_scan(
-    name: str,
-    seed: int,
-    shape: tuple[int, int, int],
-    seconds: float,
-    dtype: str = "uint16",
-    stitched: bool = False,
-    least_flats: int = 1,
+    name: str, seed: int, shape: tuple[int, int, int], seconds: float, dtype: str = "uint16", stitched: bool = False
 ) -> Scan:
     """A tapering rod off the axis, of `shape` (angle, row, column). Photon noise makes every frame and slice unique.
 
@@ -148,7 +142,7 @@ def noisy_scan(
         return rng.poisson(10 + photons * transmission * np.ones((rows, columns))).astype(dtype)
 
     frames = {f"darks/{index}": expose(0.0) for index in range(rng.integers(1, 4))}
-    frames |= {f"flats/{index}": expose(1.0) for index in range(max(least_flats, int(rng.integers(1, 5))))}
+    frames |= {f"flats/{index}": expose(1.0) for index in range(rng.integers(1, 5))}
     for index, axis in enumerate(center + columns / 6 * np.cos(np.radians(angles_deg))):
         chord = 2 * np.sqrt(np.clip(radius**2 - (np.arange(columns) - axis) ** 2, 0, None))
         frames[f"projections/{index}"] = expose(np.exp(-2 / columns * chord))

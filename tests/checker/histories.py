@@ -6,7 +6,7 @@ from slicefarm.model.api import Publication, ScanStatus
 FRAMES = ["flats/0", "projections/0", "projections/1"]
 FEED = [Publication(1, 1, "file-1"), Publication(2, 0, "file-0")]
 BLOBS = ["flats.0.d", "projections.0.d", "projections.1.d", "slices.0.d", "slices.1.d"]
-COPIES = [Copy(machine, "id", blob, blob) for blob in BLOBS for machine in "ab"]
+COPIES = [Copy(machine, "id", blob, blob) for blob in (*BLOBS, "manifest.0.d") for machine in "ab"]
 
 
 def call(at_s, action, status=200, lasting_s=0.1, scan="g/s", **facts):

@@ -3,8 +3,10 @@
 import pytest
 
 from checker.campaign import evidence, run_seed
-from checker.history import Fault
+from checker.history import Audit, Fault
+from checker.lab.plan import ON_PLACEMENT
 from checker.lab.system import why_impossible
+from checker.series import KINDS as SERIES_KINDS
 
 RUNS = [
     (1, "kill,pause,clock", True),
@@ -37,3 +39,16 @@ def test_faults_amid_sectors_break_no_promise(tmp_path):
     history, verdict = run_seed(1, ["kill_in_parts", "empty_in_parts"], tmp_path / "run", etcd=False)
     assert not verdict, f"The history and the logs are in {tmp_path / 'run'}\n{evidence(history, verdict)}"
     assert [fault.kind for fault in history.all(Fault)] == ["kill"] * 3 + ["empty"]
+
+
+@pytest.mark.parametrize("kinds", ["lost_rack,join", ",".join(ON_PLACEMENT)])
+def test_faults_among_racks_break_no_promise(kinds, tmp_path):
+    history, verdict = run_seed(1, kinds.split(","), tmp_path / "run", etcd=False)
+    assert not verdict, f"The history and the logs are in {tmp_path / 'run'}\n{evidence(history, verdict)}"
+    assert {fault.kind for fault in history.all(Fault)} >= set(kinds.split(","))
+
+
+def test_faults_during_a_series_break_no_promise(tmp_path):
+    history, verdict = run_seed(1, kinds := SERIES_KINDS.split(","), tmp_path / "run", etcd=False, series=True)
+    assert not verdict, f"The history and the logs are in {tmp_path / 'run'}\n{evidence(history, verdict)}"
+    assert {fault.kind for fault in history.all(Fault)} == set(kinds) and history.all(Audit)

@@ -51,7 +51,8 @@ def test_a_stalled_scan_keeps_its_room_and_can_finish(name, takeovers):
     for _ in range(takeovers):
         stage.settle()
         stage.fail_over()
-    wait_long(stage, 86400)
+    for _ in range(24):
+        wait_long(stage, 3600)
     scan = stage.farm.catalog.in_memory(scan.id)
     problem = refusal(stage, name)
     assert "stalled scans" in problem.detail

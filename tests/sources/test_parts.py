@@ -7,6 +7,7 @@ import tifffile
 
 from slicefarm.model.errors import Problem
 from slicefarm.model.selection import numbers_in
+from slicefarm.sources.files import Choices, open_scan
 from tests.sources.scan_files import Read, dxchange, nxtomo, write_hdf5
 from tests.sources.test_readings import views
 from tests.sources.test_series import STEPS, assert_windows, numbered, volumes
@@ -184,3 +185,72 @@ def test_a_plan_that_is_too_short_for_the_written_stack_is_that_of_one_step(h5, 
 def test_a_table_with_as_many_values_as_the_stack_has_frames_is_not_taken_for_their_list(h5):
     write_hdf5(four_axes(h5, "nxtomo with flat lists"), {"entry0000/sample/y_translation": np.zeros((12, 5))}, "a")
     assert_windows(volumes(h5, select="axis0=3", flat_value=99), [range(36, 48)], GOING_ON)
+
+
+@pytest.mark.parametrize("as_a_list", [True, False])
+@pytest.mark.parametrize("turns_on", [True, False])
+@pytest.mark.parametrize("step", [1, 2])
+def test_a_selected_time_step_is_not_turned_against_the_others(h5, as_a_list, turns_on, step):
+    degrees = np.arange(120) * 1.5 + 180 * turns_on * np.arange(4)[:, None]
+    pictured(h5, degrees, 120, as_a_list)
+    if as_a_list and turns_on and step == 1:
+        with pytest.raises(Problem, match="the stage turned on"):
+            Read(h5, select=f"axis0={step}", flat_value=9000)
+    else:
+        settings = Read(h5, select=f"axis0={step}", flat_value=9000).settings
+        np.testing.assert_allclose(np.mod(settings.angles_deg, 360), degrees[step] % 360)
+
+
+@pytest.mark.parametrize("choices", [{"window": 120}, {"select": "axis0=1"}])
+def test_one_time_steps_list_is_not_used_for_a_stage_that_goes_back_and_forth(h5, choices):
+    there = np.arange(120) * 1.5
+    with pytest.raises(Problem, match="went back and forth"):
+        Read(pictured(h5, np.array([there, there[::-1]] * 2), 120, True), flat_value=9000, **choices)
+
+
+def test_a_series_keeps_angles_that_are_a_little_uneven(h5):
+    (true := GOING_ON.copy())[15:20] += 2.5
+    with open_scan(dxchange(h5, data=numbered(60), theta=(true, "deg")), Choices(window=12)) as scan:
+        np.testing.assert_allclose([scan.volume(k).settings.angles_deg for k in range(5)], true.reshape(5, 12))
+
+
+@pytest.mark.parametrize("start", [0, 720_000.7])
+def test_a_series_takes_rounded_angles_for_even_steps_after_any_number_of_turns(h5, start):
+    true = start + STEPS * 0.1234
+    settings = Read(
+        dxchange(h5, data=numbered(60), theta=(true.round(2), "deg")), window=12, angle_units="degrees"
+    ).settings
+    assert not settings.measured_angles
+    np.testing.assert_allclose(settings.volume(4).angles_deg, true[48:] % 360, atol=0.002)
+
+
+@pytest.mark.parametrize("columns", [96, 400])
+@pytest.mark.parametrize("step", [2, 6])
+@pytest.mark.parametrize("steps", [1, 2])
+def test_the_frames_tell_a_true_first_angle_of_zero_from_one_that_was_never_written(h5, columns, step, steps):
+    def read(true):
+        frames = views(true, np.array([(14, 9, 9), (-10, -16, 5)]) * columns / 96, columns)
+        path = dxchange(h5, data=frames, data_white=None, data_dark=None, theta=(listed, "deg"))
+        return Read(path, flat_value=9000).settings.angles_deg
+
+    listed = np.r_[0, (even := np.arange(steps * step, 180, step))[1:]]
+    assert read(listed) == tuple(listed)
+    with pytest.raises(Problem, match="never written"):
+        read(even)
+
+
+@pytest.mark.parametrize("labels", ["time:y:theta:x", "y:x:time:theta", "time:theta:x:y"])
+def test_the_labels_of_four_axes_are_followed(h5, labels):
+    order = ["time", "theta", "y", "x"]
+    dxchange(h5, data=FRAMES.transpose([*map(order.index, labels.split(":"))]), theta=(GOING_ON, "deg"))
+    with h5py.File(h5, "a") as file:
+        file["exchange/data"].attrs["axes"] = labels
+    np.testing.assert_array_equal(Read(h5, select=f"axis{labels.split(':').index('time')}=3").projections, FRAMES[3])
+    np.testing.assert_array_equal(Read(h5, window=12).projections, numbered(60))
+
+
+def test_the_order_that_imagej_states_is_followed(tmp_path):
+    about = "ImageJ=1.54\nimages=48\nchannels=2\nslices=12\nframes=2\nhyperstack=true\norder=zct\n"
+    tifffile.imwrite(stack := tmp_path / "a.tif", numbered(48), description=about, metadata=None)
+    found = Read(stack, select="time=0,channel=1", angle_range=(0, 165), flat_value=99)
+    np.testing.assert_array_equal(found.projections, numbered(48)[12:24])

@@ -34,6 +34,7 @@ async def stream(
     start_at: float,
     on_acknowledged: Callable[[], object] = lambda: None,
     readers: int = 1,
+    measured_deg: Sequence[float] = (),
 ) -> list[Delivery]:
     """Sends frames of a scan that `client` has opened, and whose clock starts at the Unix time `start_at`."""
     loop, remaining = asyncio.get_running_loop(), iter(exposures)
@@ -44,7 +45,8 @@ async def stream(
         for kind, index, due_s in remaining:
             pixels = await loop.run_in_executor(reader, read, kind, index)
             await asyncio.sleep(start + due_s - time.monotonic())
-            await client.put_frame(scan, kind, index, pixels)
+            angle_deg = measured_deg[index] if measured_deg and kind == "projections" else None
+            await client.put_frame(scan, kind, index, pixels, angle_deg)
             deliveries.append(Delivery(due_s, time.monotonic() - start))
             on_acknowledged()
 

@@ -119,6 +119,7 @@ async def send_rounds(
         await until_quiet(client, scan)
         saved = await saved_frames(client, scan, settings)
     read = guard.read if guard else functools.partial(read_frame, source)
+    measured_deg = source.measured_deg if isinstance(source, FileScan) else ()
     for frames in (rounds := _rounds(frames_of(settings), saved)):
         if guard and frames is rounds[-1]:
             for frame in (frame for frame in frames if frame[0] not in reuse.lenders):
@@ -126,7 +127,7 @@ async def send_rounds(
             await asyncio.to_thread(guard.confirm)
         await reuse.send_frames(client, scan, settings, only=set(frames))
         own = [Exposure(kind, index, due_s=0.0) for kind, index in frames if kind not in reuse.lenders]
-        await stream(client, scan, settings, own, read, time.time(), on_acknowledged, readers)
+        await stream(client, scan, settings, own, read, time.time(), on_acknowledged, readers, measured_deg)
 
 
 async def declared_settings(client: AsyncClient, scan: str, source: Source, reuse: Reuse) -> ScanSettings:

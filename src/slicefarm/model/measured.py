@@ -33,7 +33,10 @@ def less_many_turns(angle_deg: float, first_deg: float) -> float:
 
 
 def as_measured(planned: ScanSettings, projections: Iterable[Record]) -> ScanSettings:
-    """The scan that declares these angles. Its slices stay as wide as they were planned."""
-    angles = [record.angle_deg or 0.0 for record in projections]
+    return with_angles(planned, [record.angle_deg or 0.0 for record in projections])
+
+
+def with_angles(planned: ScanSettings, angles: Sequence[float]) -> ScanSettings:
+    """The scan that declares these. Its slices stay as wide as they were planned."""
     measured = tuple(less_many_turns(angle, angles[0]) for angle in angles)
     return replace(planned, angles_deg=measured, measured_angles=UNSET).as_wide_as(planned)

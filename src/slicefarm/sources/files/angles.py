@@ -26,6 +26,7 @@ from slicefarm.sources.files.places import lost_at_the_start, places_in_range, p
 from slicefarm.sources.files.readings import BY_NAME, Reading, by_names, in_orders, in_units, those_that_fit
 
 _ADVICE = "Give a list with --angles, or the first and last angle in degrees with --angle-range."
+OF_ONE_STEP = "has the angles of one time step"
 _MISSING_LAST = "The file ends with fewer projections than planned. The missing ones are taken to be the last."
 
 
@@ -154,17 +155,21 @@ class Angles:
         )
 
     def _for_each_step(self, angles: AngleList, steps: int) -> list[Reading]:
-        """One step's list serves all, unless the frames show that the stage turned on."""
+        """One step's list serves all, unless the frames show that the stage did not begin again."""
         note = f"Each of the {steps} time steps has the same {len(angles.values)} angles."
         every = replace(angles, values=np.tile(angles.values, steps), fills=frozenset())
         again = [one.noting(note) for one in self._of_column(every)]
-        objection = (
-            f"{angles.name} has the angles of one time step, but the frames show that the stage turned on. Give "
-            "those of all projections with --angles, or the first and last with --angle-range."
-        )
-        length = self._stored // steps
-        half_turns = [replace(one, degrees=one.degrees + 180 * (one.places // length % 2)) for one in again]
-        return [*again, *(replace(one, objection=objection) for one in half_turns)]
+        length, rivals = self._stored // steps, list[Reading]()
+        for one in again:
+            is_odd, there_and_back = one.places // length % 2, one.degrees.min() + one.degrees.max() - one.degrees
+            ways = {"turned on": one.degrees + 180, "went back and forth": there_and_back}
+            for way, degrees in ways.items():
+                objection = (
+                    f"{angles.name} {OF_ONE_STEP}, but the frames show that the stage {way}. Give those of all the "
+                    "scan's projections with --angles."
+                )
+                rivals.append(replace(one, degrees=np.where(is_odd, degrees, one.degrees), objection=objection))
+        return again + rivals
 
     def _of_column(self, column: AngleList) -> list[Reading]:
         angles, may_be_a_log = self._for_projections(column)
@@ -188,7 +193,7 @@ class Angles:
             raise invalid(f"{angles.name} gives projection {self._written[bad]} the angle {values[bad]:g}. {_ADVICE}")
         if len(values) > 1 and not np.ptp(values):
             raise invalid(f"Every angle in {angles.name} is {values[0]:g}. {_ADVICE}")
-        self._refuse_fills(angles, found[0])
+        found[0] = self._without_fills(angles, found[0])
         return [
             reading for one in found for reading in in_units(one.taken(angles.column, angles.doubt), angles, certain)
         ]
@@ -211,15 +216,21 @@ class Angles:
             covers_all = is_certain or covers_all_frames(angles, is_projection, taken, is_exact)
         return replace(angles, values=of_projections(angles.values, is_projection)) if covers_all else angles, False
 
-    def _refuse_fills(self, angles: AngleList, reading: Reading) -> None:
-        is_moot = self._choices.trust_angles or self._choices.window  # A series must have even steps.
-        if is_moot or not (places := unlikely_fills(reading.degrees, reading.places, angles.fills)):
-            return
-        raise invalid(
-            f"{angles.name} gives the angle {reading.degrees[reading.places == places[0]][0]:g} to projections "
-            f"{runs(places)}, out of step with the others. An angle that was never written reads so. {_ADVICE} "
-            "Only if the stage really stood there, give --trust-angles."
-        )
+    def _without_fills(self, angles: AngleList, reading: Reading) -> Reading:
+        def refusal(places: list[int]) -> str:
+            return (
+                f"{angles.name} gives the angle {reading.degrees[reading.places == places[0]][0]:g} to projections "
+                f"{runs(places)}, out of step with the others. An angle that was never written reads so. {_ADVICE} "
+                "Only if the stage really stood there, give --trust-angles."
+            )
+
+        if self._choices.trust_angles:
+            return reading
+        # A series must have even steps anyway.
+        if not self._choices.window and (places := unlikely_fills(reading.degrees, reading.places, angles.fills)):
+            raise invalid(refusal(places))
+        is_fill = reading.degrees[0] in angles.fills
+        return replace(reading, first_may_be_a_fill=refusal([int(reading.places[0])])) if is_fill else reading
 
     def _around_jump(self, read: Callable[[FrameIds | None], Reading]) -> list[Reading]:
         """A wide jump in the numbers is lost frames, or numbers that were skipped, or a counter that began again."""

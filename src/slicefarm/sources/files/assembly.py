@@ -33,7 +33,7 @@ from slicefarm.sources.files.angle_steps import Indexes
 from slicefarm.sources.files.angles import Angles
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, Flips, Frame, Frames, Stack, listed
-from slicefarm.sources.files.evidence import supported
+from slicefarm.sources.files.evidence import begins_with_a_usual_step, supported
 from slicefarm.sources.files.file_scan import FileScan, Level
 from slicefarm.sources.files.further_axes import WHOLE, Part
 from slicefarm.sources.files.hdf5_frames import read_together
@@ -127,6 +127,8 @@ def assemble(
         pixel_size_um=pixel_size_um,
     )
     reading = choose(readings, lambda candidates: supported(candidates, settings, frames, bool(readings[0].doubt)))
+    if reading.first_may_be_a_fill and begins_with_a_usual_step(frames["projections"], reading):
+        raise invalid(reading.first_may_be_a_fill)
     lost = np.setdiff1d(np.arange(reading.planned), reading.places)
     notes = [*own_notes, *contents.notes, *reading.notes]
     if lost.size:
@@ -144,7 +146,8 @@ def assemble(
     series: dict[str, Any] = {}
     chosen = None
     if choices.window:
-        series, places = as_series(reading.degrees[as_taken], np.sort(reading.places), reading.planned, choices, notes)
+        numbers = np.sort(reading.places)
+        series, places, measured_deg = as_series(reading.degrees[as_taken], numbers, reading.planned, choices, notes)
         series |= recorded_steps(own.series or {}, choices, places)
     elif is_picking:
         in_the_file = np.flatnonzero(is_projection)[present if len(reading.places) == len(present) else written]
@@ -170,7 +173,9 @@ def assemble(
     inherited = {name: value for name, value in given(own).items() if name not in of_others}
     if series:
         settings = skipping_blanks(replace(settings, **contents.optics() | merged(inherited, recipe)), blanks)
-        return in_places(settings, frames, places.tolist(), places[is_blank].tolist())
+        scan = in_places(settings, frames, places.tolist(), places[is_blank].tolist())
+        scan.measured_deg = measured_deg
+        return scan
     blanks += (settings.position("projections", 0) + np.flatnonzero(is_blank)).tolist()
     if not recipe.keys() & {"turn", "pick_projections"}:
         inherited |= stored_turn(settings.angles_deg, own.turn, bool(choices.angles or choices.angle_range))

@@ -12,10 +12,12 @@ from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.sources.files.angle_steps import Degrees
 from slicefarm.sources.files.contents import Frame
 from slicefarm.sources.files.file_scan import FileScan
+from slicefarm.sources.files.readings import Reading
 
 _JUDGED, _PAIRS = 600, 100
 """So many projections, and pairs of them, are enough to choose among readings of the angles."""
 _CLEARLY = 1.25
+_FIRST_STEPS, _BINS = 8, 64
 
 
 def supported(
@@ -40,15 +42,11 @@ def supported(
 
 def _follows(projections: list[Frame], degrees: Degrees, rival: Degrees) -> bool:
     """Whether neighbours by these angles are clearly more alike than by chance, and as alike as by the `rival` ones."""
-    rows = list(checked_rows(projections[0].stack.frame_shape[0]))
 
     @functools.cache
     def masses(index: int) -> np.ndarray:
         """Up to each column. Those of two frames differ by how far their matter has moved, however fine it is."""
-        frame = projections[index]
-        lines = frame.read()[rows] if frame.stack.packed else np.vstack([frame.read(range(k, k + 1)) for k in rows])
-        counts = np.nan_to_num(lines.astype(float), posinf=0, neginf=0)
-        return np.asarray(counts.cumsum(axis=1) / (counts.sum() or 1))
+        return _lines(projections[index]).cumsum(axis=1)
 
     def motion(angles: Degrees) -> float:
         order = np.argsort(angles % 360, kind="stable")
@@ -57,3 +55,26 @@ def _follows(projections: list[Frame], degrees: Degrees, rival: Degrees) -> bool
 
     own, by_chance = motion(degrees), motion(np.random.default_rng(0).permutation(degrees))
     return _CLEARLY * own < by_chance and own <= _CLEARLY * motion(rival)
+
+
+def begins_with_a_usual_step(projections: list[Frame], reading: Reading) -> bool:
+    """Whether the sample moves as little at first as it does next, although the angles say that it would show more."""
+    steps = np.abs(np.diff(reading.degrees[: 2 + _FIRST_STEPS]))
+    if len(steps) <= _FIRST_STEPS or (np.diff(reading.places[: 2 + _FIRST_STEPS]) != 1).any():
+        return False
+    if not 1.7 * steps[1:].max() < steps[0] < 4.5 * steps[1:].min():
+        return False
+    lines = np.array([_lines(frame) for frame in projections[: 2 + _FIRST_STEPS]])
+    coarse = np.add.reduceat(lines, range(0, lines.shape[2], lines.shape[2] // _BINS + 1), axis=2)
+    far = round(steps[0] / steps[1:].mean())
+    (first, *near), (_, *apart) = (np.square(coarse[by:] - coarse[:-by]).sum(axis=(1, 2)) for by in (1, far))
+    shows = 1.5 * np.mean(near[:3]) < np.mean(apart[:3])
+    return bool(shows and first**2 < near[0] * apart[0])
+
+
+def _lines(frame: Frame) -> np.ndarray:
+    """A few of its rows, in a beam of one strength."""
+    rows = list(checked_rows(frame.stack.frame_shape[0]))
+    lines = frame.read()[rows] if frame.stack.packed else np.vstack([frame.read(range(k, k + 1)) for k in rows])
+    counts = np.nan_to_num(lines.astype(float), posinf=0, neginf=0)
+    return np.asarray(counts / (counts.sum() or 1))

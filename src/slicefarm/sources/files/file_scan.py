@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from slicefarm.model.blanks import skipping_blanks
+from slicefarm.model.measured import with_angles
 from slicefarm.model.scan import (
     FrameKind,
     ScanSettings,
@@ -35,6 +36,8 @@ class FileScan:
         self.settings, self._frames = settings, frames
         self.blanks = set[int]()
         """The projections of a series that hold only zeros."""
+        self.measured_deg: Sequence[float] = ()
+        """The angles of a series whose steps are uneven."""
         self.packed = any(frame.stack.packed for frame in frames["projections"])
         self.readers = READERS if self.packed else 1
         """How many threads it pays to read with."""
@@ -50,6 +53,8 @@ class FileScan:
         if not self.settings.is_series:
             return self
         window, settings = self.settings.windowing.projections_of(number), self.settings.volume(number)
+        if self.measured_deg:
+            settings = with_angles(settings, self.measured_deg[window.start : window.stop])
         projections = self._frames["projections"][window.start : window.stop]
         blanks = [settings.position("projections", place - window.start) for place in self.blanks.intersection(window)]
         volume = FileScan(skipping_blanks(settings, blanks), {**self._frames, "projections": projections})

@@ -74,7 +74,7 @@ class Selection:
         if not all(matches):
             raise invalid(f"--select is {text!r}. Give an axis and a number from 0, as in channel=1.")
         self._indexes = {match[1].lower(): int(match[2]) for match in matches if match}
-        self._used = set[str]()
+        self._used, self._outer = set[str](), ""
 
     def __contains__(self, axis: str) -> bool:
         return axis in self._indexes
@@ -114,6 +114,8 @@ class Selection:
             strides = {axis: math.prod(shape[k + 1 :]) for k, axis in enumerate(turning)}
             first = sum(fixed.get(axis, 0) * stride for axis, stride in strides.items())
             own = range(first, first + left[run] * strides[run], strides[run])
+            if not self._parts and own.step == 1 and len(outer := chosen.keys() - {"channel"}) == 1:
+                (self._outer,) = outer
             if left[run] not in self._parts:
                 self._parts[left[run]] = Part(own, math.prod(shape), is_written=is_written())
         return fixed
@@ -121,6 +123,12 @@ class Selection:
     def part(self, frames: int) -> Part:
         """Of the first stack that gave so many frames."""
         return self._parts.get(frames, Part(step_length=self._step_length))
+
+    def later_time_step(self) -> tuple[str, int] | None:
+        """If one after the first is selected: the rest of the selection, and its number."""
+        if self._window or not (number := self._indexes.get(self._outer)):
+            return None
+        return ",".join(f"{axis}={index}" for axis, index in self._indexes.items() if axis != self._outer), number
 
     def images(self, name: object, sizes: Mapping[str, int]) -> list[int]:
         """Their numbers, if the last axis changes fastest."""

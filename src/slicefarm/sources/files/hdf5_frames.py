@@ -15,7 +15,7 @@ import numpy as np
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.sources.files import hdf5
 from slicefarm.sources.files.contents import MAX_STORED_FRAMES, Frame, Frames, reading
-from slicefarm.sources.files.hdf5_axes import Axes, axes_of
+from slicefarm.sources.files.hdf5_axes import Axes, axes_of, time_steps_of
 from slicefarm.sources.files.hdf5_ends import missing_end, spare_places
 from slicefarm.sources.files.hdf5_gzip import GzipChunks
 from slicefarm.sources.files.hdf5_virtual import MAX_NESTING, Taken, resolve
@@ -129,11 +129,8 @@ def read_together(frames: Sequence[Frame], rows: range) -> Pixels | None:
 
 
 def count_frames(dataset: h5py.Dataset, files: hdf5.Hdf5Files) -> int:
-    return len(frames_of(dataset, files)) if _has_time_steps(dataset, files) else DatasetStack(dataset, files).count
-
-
-def _has_time_steps(dataset: h5py.Dataset, files: hdf5.Hdf5Files) -> bool:
-    return dataset.ndim == 4 and files.selection.are_time_steps({"axis0": len(dataset), "axis1": dataset.shape[1]})
+    is_joined = time_steps_of(dataset, files.selection)
+    return len(frames_of(dataset, files)) if is_joined else DatasetStack(dataset, files).count
 
 
 def frames_of(
@@ -147,11 +144,8 @@ def frames_of(
     missing_end(dataset)
     if not dataset.size:
         return [None] * len(wanted or ())
-    if not axes and _has_time_steps(dataset, files):
-        if math.prod(dataset.shape[:2]) > MAX_STORED_FRAMES:
-            raise invalid(f"{dataset.name} has over {MAX_STORED_FRAMES} frames. Choose a time with --select axis0=N.")
-        steps = (frames_of(dataset, files, None, Axes(1, (2, 3), ((0, time),))) for time in range(len(dataset)))
-        every = [frame for step in steps for frame in step]
+    if not axes and (steps := time_steps_of(dataset, files.selection)):
+        every = [frame for step in steps for frame in frames_of(dataset, files, None, step)]
         return every if wanted is None else [every[index] if index < len(every) else None for index in wanted]
     stack = DatasetStack(dataset, files, axes)
     wanted = range(stack.count) if wanted is None else wanted

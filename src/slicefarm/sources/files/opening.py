@@ -15,12 +15,14 @@ import h5py
 import numpy as np
 from msgspec.structs import replace
 
-from slicefarm.model.errors import invalid
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.flips import FLIPPED_BACK
 from slicefarm.model.paths import exists, is_dir, is_file
 from slicefarm.model.scan import FrameKind
+from slicefarm.model.series import NOT_FOR_SERIES
 from slicefarm.sources.files import hdf5, hdf5_lists, hdf5_search, tiff
 from slicefarm.sources.files.angle_text import read_angles
+from slicefarm.sources.files.angles import OF_ONE_STEP
 from slicefarm.sources.files.assembly import FRAME_RANGES, assemble
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, Flips, Frames, listed, reading
@@ -45,8 +47,29 @@ def open_scan(path: Path, choices: Choices) -> Iterator[FileScan]:
     with hdf5.Hdf5Files(selection, "dead" if choices.stopped_early else "done") as files:
         with reading(path, *hdf5.FAILURES):
             opening = Opening(path, files)
-            scan = opening.scan(opening.contents(choices), choices)
+            scan = opening.scan(contents := opening.contents(choices), choices)
+            if (step := selection.later_time_step()) and not (choices.angle_range or choices.angles):
+                own = contents.angles()
+                if not own or len(own.values) < 2 * scan.settings.angles:
+                    _place_among_time_steps(scan, path, choices, *step)
         yield scan
+
+
+def _place_among_time_steps(scan: FileScan, path: Path, choices: Choices, others: str, number: int) -> None:
+    """A time step's own frames cannot show where the stage stood. So it gets its angles in the series of them all."""
+    every = replace(choices, select=others, window=scan.settings.angles, turn=None, **dict.fromkeys(NOT_FOR_SERIES))
+    try:
+        with open_scan(path, every) as series:
+            volume = series.volume(min(number, series.settings.windowing.count - 1))
+            ends = ([each.frame("projections", end).read() for each in (volume, scan)] for end in (0, -1))
+            is_the_same = all(np.array_equal(one, other, equal_nan=True) for one, other in ends)
+    except Problem as problem:
+        if OF_ONE_STEP in str(problem) and number % 2:
+            raise
+        return
+    off_deg = np.abs((np.subtract(volume.settings.angles_deg, scan.settings.angles_deg) + 180) % 360 - 180)
+    if is_the_same and off_deg.min() > abs(series.settings.angle_step_deg or 0) / 2:
+        scan.settings = replace(scan.settings, angles_deg=volume.settings.angles_deg)
 
 
 class Opening:

@@ -30,6 +30,8 @@ class Reading:
     doubt: str = ""
     objection: str = ""
     """The refusal if the frames favour it, since the file states otherwise."""
+    first_may_be_a_fill: str = ""
+    """The refusal if the frames show that the first angle was never written."""
 
     def taken(self, way: str, doubt: str = "") -> "Reading":
         return replace(self, way=", ".join(filter(None, (self.way, way))), doubt=self.doubt or doubt)

@@ -12,6 +12,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.measured import less_many_turns
 from slicefarm.model.processing import require_within
 from slicefarm.model.scan import MAX_ANGLES, MAX_PROJECTIONS, FrameKind, ScanSettings
 from slicefarm.model.selection import runs, turns
@@ -27,6 +28,8 @@ LONG_FILE = 30_000
 """Of a file with more projections, only those that were picked make the scan."""
 _OFF_STEPS = 0.25
 """An encoder's readings may be this far from even steps."""
+_EVEN_STEPS, _TWO_DECIMALS = 0.025, 0.006
+"""Angles that are this near to even steps, in steps or in degrees, have only been rounded."""
 _SPARSEST = 8
 """A series may have this many places for each frame of its file."""
 _LOST_AT_THE_END = 0.1
@@ -60,8 +63,11 @@ def recorded_steps(recorded: Mapping[str, Any], choices: Choices, places: Indexe
 
 def as_series(
     degrees: Degrees, numbers: Indexes, planned: int, choices: Choices, notes: list[str]
-) -> tuple[dict[str, Any], Indexes]:
-    """The settings that make it one, and each frame's place. The frames have these `numbers` among those `planned`."""
+) -> tuple[dict[str, Any], Indexes, list[float]]:
+    """The settings that make it one, each frame's place, and every place's angle if the steps are uneven.
+
+    The frames have these `numbers` among those `planned`.
+    """
     assert choices.window
     every = Windowing(
         choices.window,
@@ -75,7 +81,7 @@ def as_series(
         raise invalid(f"The file has {reached} projections, which do not fill one --window of {every.window}.")
     if windows.count < (wanted := every.within(planned).count):
         notes.append(f"The series stops early, so it has {windows.count} of the {wanted} volumes that were planned.")
-    start_deg, step_deg, places = _on_even_steps(degrees, notes)
+    start_deg, step_deg, places, off_deg = _on_even_steps(degrees)
     places += numbers[0]
     passed = places - numbers  # How many places the camera has let pass before each frame.
     firsts = windows.first + windows.stride * np.arange(windows.count)
@@ -92,9 +98,11 @@ def as_series(
         )
     first = int(starts[0] - held[0] * stride)
     places += (lead := max(0, -first))  # The first windows were lost whole, and so were the places between them.
-    fields = {
+    start_deg -= int(places[0]) * step_deg
+    start_deg = less_many_turns(start_deg, start_deg)
+    fields: dict[str, Any] = {
         "angles_deg": (),
-        "angle_start_deg": start_deg - int(places[0]) * step_deg,
+        "angle_start_deg": start_deg,
         "angle_step_deg": step_deg,
         "max_projections": max(end + int(passed[-1]), first + (windows.count - 1) * stride + windows.window) + lead,
         "window": windows.window,
@@ -102,10 +110,15 @@ def as_series(
         "first_projection": first + lead,
         "volumes": windows.count if choices.volumes or passed[-1] > 0 else UNSET,
     }
-    return fields, places
+    in_single_precision = float(np.spacing(np.float32(np.abs(degrees).max())))
+    if np.abs(off_deg).max() <= max(_EVEN_STEPS * abs(step_deg), _TWO_DECIMALS, in_single_precision):
+        return fields, places, []
+    measured_deg = start_deg + step_deg * np.arange(max(fields["max_projections"], places[-1] + 1))
+    measured_deg[places] += off_deg
+    return fields | {"measured_angles": True}, places, measured_deg.round(9).tolist()
 
 
-def _on_even_steps(degrees: Degrees, notes: list[str]) -> tuple[float, float, Indexes]:
+def _on_even_steps(degrees: Degrees) -> tuple[float, float, Indexes, Degrees]:
     """Angles that wrap, or begin again, are taken to have gone on round. So is one that comes twice in a row."""
     usual = float(np.median(steps := np.diff(degrees)))
     turned = np.r_[0, np.cumsum((steps - usual / 2) % np.copysign(360, usual) + usual / 2)]
@@ -120,9 +133,8 @@ def _on_even_steps(degrees: Degrees, notes: list[str]) -> tuple[float, float, In
             "A series turns one way in even steps, and these angles do not. If it was meant to, give the first and "
             "the last with --angle-range. Otherwise take one volume at a time, with --turn or --pick-projections."
         )
-    if off > _OFF_STEPS / 10:
-        notes.append(f"The angles are evened out, which moves them by up to {off * abs(step):.2g} degrees.")
-    return round(float(degrees[0] + start), 9) + 0.0, float(f"{step:.12g}"), places.astype(int)
+    off_deg = turned - start - step * places
+    return round(float(degrees[0] + start), 9) + 0.0, float(f"{step:.12g}"), places.astype(int), off_deg
 
 
 def in_places(

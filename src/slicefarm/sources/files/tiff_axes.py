@@ -41,8 +41,10 @@ def axes_of(file: tifffile.TiffFile) -> dict[str, int]:
         if each.count(each[0]) == len(each) or any(sorted(sizes.values())[1] > 1 for sizes in each):
             return {"position": len(each), **each[0]}
     if imagej := file.imagej_metadata:
-        keys = {"time": "frames", "z": "slices", CHANNEL: "channels"}
-        return {axis: int(imagej.get(key, 1)) for axis, key in keys.items()}
+        keys, order = {"T": "frames", "Z": "slices", "C": "channels"}, str(imagej.get("order", "czt")).upper()
+        return {
+            _NAMES[letter]: int(imagej.get(keys[letter], 1)) for letter in sorted(keys, key=order.find, reverse=True)
+        }
     if (page.shaped_description or "").startswith("{"):
         about = json.loads(page.shaped_description or "")
         shape = about["shape"][:-1] if about["shape"][-1] == 1 < page.imagewidth else about["shape"]

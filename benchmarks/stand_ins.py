@@ -59,7 +59,7 @@ def main(first: int, stop: int, within_s: float, rack: str, config: Annotated[Pa
 
     with (
         patch.object(uvloop, "Loop", _FromOwnAddress),
-        patch.object(engine, "fingerprint", functools.cache(engine.fingerprint)),
+        patch.object(engine, "fingerprints", functools.cache(engine.fingerprints)),
         patch.object(computing, "_burn_until", lambda deadline: time.sleep(max(0, deadline - time.monotonic()))),
         patch.object(computing.Computer, "_probe_samples_per_s", lambda _: _SAMPLES_PER_S),
         patch.object(time, "process_time", lambda: cpu_s() / (stop - first)),

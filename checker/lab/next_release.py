@@ -15,7 +15,12 @@ NAME, ENGINE = "slicefarm next", "fourier-next"
 _ADDED = {
     "model/versions.py": "KNOWN = Span(KNOWN.newest, KNOWN.newest + 1)",
     "model/recipe.py": f"SOFTWARE = {NAME!r}",
-    "engine/probe.py": f"VERSION, keeps_bytes = {ENGINE!r}, lambda *_: False",
+    "model/engines.py": f"""
+class AsBefore(ScanSettings, frozen=True): ...
+
+_CLASSES[VERSIONS[max(VERSIONS)]] = AsBefore
+VERSIONS[max(VERSIONS) + 1] = {ENGINE!r}
+""",
     "model/records.py": "check_format = lambda found, check=check_format: check(found - 1)",
     "coordinator/node.py": """
 from msgspec.msgpack import encode as _encode
@@ -31,7 +36,17 @@ def _learn(self, in_force, learn=_Handshake.learn):
 _Handshake.learn = _learn
 """,
 }
-_OTHER_BYTES = {"engine/ramp.py": "response = lambda *a, _was=response, **k: _was(*a, **k) * np.float32(1.001)"}
+_OTHER_BYTES = {
+    "engine/sweeps.py": """
+from msgspec.structs import replace as _replace
+
+def _begin(self, settings, *arguments, begin=Sums.__init__, **options):
+    is_new = type(settings) is ScanSettings
+    begin(self, _replace(settings, filter="hann") if is_new else settings, *arguments, **options)
+
+Sums.__init__ = _begin
+"""
+}
 _WITH_A_NEW_FIELD = {
     "model/messages/workers.py": ["WorkerReport", "WorkerOrders", "ScanNews"],
     "model/messages/stores.py": ["StoreReport", "StoreOrders"],

@@ -139,4 +139,4 @@ def test_a_scan_of_an_earlier_release_keeps_its_maker_and_is_recomputed_on_the_p
     assert stage.farm.restoring.audited(scan, scan, ["slices/9"], ())
     stage.wait(0.3)
     ((worker, _),) = stage.farm.fleet.leases_by_scan()[scan.id]
-    assert stage.farm.orders_for(worker).scans[0].as_if_narrow == (engine == PREVIOUS)
+    assert stage.farm.orders_for(worker).scans[0].engine == ("fourier-7" if engine == PREVIOUS else ENGINE)

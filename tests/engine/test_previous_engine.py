@@ -4,12 +4,11 @@ import numpy as np
 import pytest
 import xxhash
 
-from benchmarks.phantoms import Phantom
 from slicefarm import engine
 from slicefarm.engine.probe import OLDER, PREVIOUS, keeps_bytes
+from slicefarm.model.engines import for_engine
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import ScanSettings
-from slicefarm.model.sectors import AsIfNarrow
 from tests.engine.scans import half_turn, slices_of
 
 JITTER = np.arange(120) ** 2 * 7919 % 101 / 5e4
@@ -48,10 +47,8 @@ def test_it_vouches_for_no_ring_removal_no_jittering_repeats_and_no_older_engine
     assert keeps_bytes(OLDER, plain, Sweep(row=1, centers=(30, 31)))
 
 
-def test_of_release_0_8_only_wide_scans_in_sectors_or_with_corrections_change():
-    narrow, wide = scan(remove_rings=True)[0], Phantom().settings
-    assert keeps_bytes(PREVIOUS, narrow) and keeps_bytes(PREVIOUS, wide(tolerance=0))
-    assert not keeps_bytes(PREVIOUS, wide()) and not keeps_bytes(PREVIOUS, wide(tolerance=0, remove_rings=True))
+def test_every_earlier_engine_has_the_fingerprint_of_its_release():
+    assert list(engine.fingerprints().values())[:3] == [OLDER, PREVIOUS, "fourier-8:0136f608dbdcb70e"]
 
 
 @pytest.mark.parametrize(
@@ -77,5 +74,6 @@ def test_the_path_of_narrow_scans_gives_a_wide_one_the_bytes_of_release_0_8(chan
         return np.ascontiguousarray(frames[kind][list(indices), rows.start : rows.stop])
 
     with engine.Threads(1) as threads:
-        slices = np.stack([*engine.reconstruct(AsIfNarrow.of(ScanSettings(**fields | changes)), read_band, threads)])
+        settings = for_engine(PREVIOUS, ScanSettings(**fields | changes))
+        slices = np.stack([*engine.reconstruct(settings, read_band, threads)])
     assert xxhash.xxh3_64_hexdigest(slices.tobytes()) == digest

@@ -17,7 +17,7 @@ from slicefarm.model.versions import KNOWN
 from slicefarm.net.event_loop import run_loop
 from tests.system.commands import succeeds
 from tests.system.farm import Farm, scan_path
-from tests.system.rolling import TIERS, beamline, ready, releases, restart
+from tests.system.rolling import TIERS, beamline, releases, restart
 from tests.upgrade.test_rolling import stamps
 from tests.waiting import eventually
 
@@ -32,8 +32,6 @@ LEDGERS_FORMAT = (
 def roll(farm, release):
     workers = [name for name, node in farm.nodes.items() if node["role"] == "worker"]
     for name in [*(name for name in farm.nodes if name not in workers), *workers]:
-        if name == workers[len(workers) // 2 + 1]:
-            ready(farm)
         restart(farm, name, PYTHONPATH=release)
 
 
@@ -70,13 +68,15 @@ def test_scans_and_series_go_on_while_the_cluster_goes_forward_back_and_forward_
             for path in (release, "", release):
                 roll(farm, path)
                 wait_for_a_new_scan()
-                assert {each == NAME for each in releases(farm).values()} == {has_next_engine(sent[-1])} == {bool(path)}
+                assert {each == NAME for each in releases(farm).values()} == {bool(path)}
+                assert not any(map(has_next_engine, sent[:]))
                 assert stamps(farm) == {KNOWN.newest} and format_of(config_file) == FORMAT
             succeeds("finalize", "--cluster", farm.file)
             wait_for_a_new_scan()
         eventually(lambda: stamps(farm) == {KNOWN.newest + 1})
         assert int(in_next_release(LEDGERS_FORMAT, config_file)) == FORMAT + 1
 
+        assert has_next_engine(sent[-1])
         newer = list(filter(has_next_engine, sent))
         references = pickle.loads(in_next_release(REFERENCES, input=pickle.dumps(newer)))
         for scan, reference in zip(newer, references, strict=True):

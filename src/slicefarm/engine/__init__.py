@@ -2,7 +2,7 @@
 
 from slicefarm.engine.center.search import find_center
 from slicefarm.engine.full_turn import check_geometry
-from slicefarm.engine.probe import fingerprint
+from slicefarm.engine.probe import fingerprint, fingerprints
 from slicefarm.engine.reference import reconstruct, reconstruct_sweep
 from slicefarm.engine.running_sum import RunningSum, sum_bytes
 from slicefarm.engine.sweeps import find_centers
@@ -15,6 +15,7 @@ __all__ = [
     "find_center",
     "find_centers",
     "fingerprint",
+    "fingerprints",
     "instruction_sets",
     "reconstruct",
     "reconstruct_sweep",

@@ -10,12 +10,13 @@ from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.sectors.sector_sum import SectorSum
 from slicefarm.engine.threads import Threads
 from slicefarm.model import sectors
+from slicefarm.model.engines import VERSIONS, for_engine
+from slicefarm.model.old_formats import predates_sectors
 from slicefarm.model.processing import DEFAULT_TOLERANCE, FilterName
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import FRAME_KINDS, ScanSettings
+from slicefarm.model.versions import KNOWN
 
-VERSION = "fourier-8"
-"""Change it with anything that changes a slice's bytes, and `keeps_bytes` with it."""
 PREVIOUS, OLDER = "fourier-7:34a151313a687b79", "fourier-6:34a151313a687b79"
 """The fingerprint of release 0.8.0, and that of 0.6.0 and 0.7.0."""
 
@@ -24,12 +25,7 @@ ROWS, COLUMNS, ANGLES = 5, 101, 21
 
 
 def keeps_bytes(engine: str, settings: ScanSettings, sweep: Sweep | None = None) -> bool:
-    """Whether this engine makes the very slices that the one with that fingerprint made of this recipe."""
-    is_corrected = settings.remove_rings or settings.closing_flats or sectors.has_opposite_views(settings)
-    if settings.columns // settings.bin >= sectors.LEAST_COLUMNS and (
-        sweep or is_corrected or sectors.in_sectors(settings)
-    ):
-        return False
+    """Whether this release makes the very slices that an engine without sectors made of this recipe."""
     if engine == PREVIOUS:
         return True
     if engine != OLDER or settings.remove_rings or (sweep and sweep.setting in ("ring_strength", "tilt_deg")):
@@ -39,7 +35,12 @@ def keeps_bytes(engine: str, settings: ScanSettings, sweep: Sweep | None = None)
     return all(np.array_equal(without_jitter(some, period_deg), some) for some, period_deg in weighed)
 
 
-def fingerprint(instruction_set: str | None = None) -> str:
+def fingerprints() -> dict[int, str]:
+    """Of every engine that this release runs, by the cluster version at which new scans get it."""
+    return {number: fingerprint(version=version) for number, version in VERSIONS.items()}
+
+
+def fingerprint(instruction_set: str | None = None, version: str = VERSIONS[KNOWN.newest]) -> str:
     """The engine's version and the digest of the probe's slices."""
     angles_deg = tuple(index * index * 1.7 - 100 for index in range(ANGLES))
     # Scrambled by hand, because numpy does not promise to keep its random streams.
@@ -68,23 +69,24 @@ def fingerprint(instruction_set: str | None = None) -> str:
                 pixel_size_um=2,
                 tolerance=DEFAULT_TOLERANCE if name == "parzen" else 0,
             )
-            running = RunningSum(settings, ROWS, threads)
+            running = RunningSum(for_engine(version, settings), ROWS, threads)
             for kind in FRAME_KINDS:
                 running.add(kind, frames[kind].astype(np.uint16))
             for row in range(ROWS):
                 digest.update(running.slice(row).tobytes())
-        digest.update(_slice_of_sectors(threads).data)
-    return f"{VERSION}:{digest.hexdigest()}"
+        if not predates_sectors(version):
+            digest.update(_slice_of_sectors(threads, version).data)
+    return f"{version}:{digest.hexdigest()}"
 
 
-def _slice_of_sectors(threads: Threads) -> np.ndarray:
+def _slice_of_sectors(threads: Threads, version: str) -> np.ndarray:
     """With every late correction."""
     side = angles = sectors.LEAST_COLUMNS
     counts = (np.arange((angles + 4) * side, dtype=np.int64) ** 2 * 7919 % 4001 + 20_000).reshape(-1, 1, side)
     angles_deg = tuple(index * 0.35 - 50 for index in range(angles))
     late: dict[str, Any] = {"center": 255.1, "center_guess": 255, "closing_flats": 2, "remove_rings": True}
     settings = ScanSettings(rows=1, columns=side, angles_deg=angles_deg, flats=4, **late)
-    summing = SectorSum(settings, 1, threads)
+    summing = SectorSum(for_engine(version, settings), 1, threads)
     summing.add("flats", counts[:4].astype(np.uint16))
     summing.add("projections", counts[4:].astype(np.uint16))
     summing.needs_exact_pass(0)

@@ -23,6 +23,7 @@ from slicefarm.engine.threads import Threads
 from slicefarm.engine.unseen_rays import STEP_PIXELS, UnseenRays
 from slicefarm.engine.verdicts import READING
 from slicefarm.model import sectors
+from slicefarm.model.engines import AsIn08
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import ScanSettings
 
@@ -56,7 +57,7 @@ class RunningSum(Summing):
         tables = {}
         for sums, (center, span) in equal_runs(views):
             shape, rows = (columns, settings.slice_columns, settings.angles_deg, bool(span)), len(views[sums])
-            plan = plan_for(*shape, 0, True) if isinstance(settings, sectors.AsIfNarrow) else plan_for(*shape)
+            plan = plan_for(*shape, 0, True) if isinstance(settings, AsIn08) else plan_for(*shape)
             shares = column_shares(columns, center, span) if span else np.ones(columns, np.float32)
             own = response(settings.filter, settings.sharp, settings.slice_columns, center)
             tables[center, span] = own, shares

@@ -13,6 +13,7 @@ from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.sectors.sector_sum import Closed, SectorSum
 from slicefarm.engine.sums_memory import KeptSector
 from slicefarm.engine.threads import Threads
+from slicefarm.model.engines import AsIn09
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import CHECK_THE_CENTER, CenterSearch, Flaws, Sweep
 from slicefarm.model.scan import FrameKind, ScanSettings
@@ -71,7 +72,7 @@ class Sums:
 
         def begin(some: range, one: ScanSettings, rows: int, first: int, centers: Sequence[float] = ()) -> None:
             kind = SectorSum if not exact and in_sectors(one) else RunningSum
-            part = kind(one, rows, threads, first, centers)
+            part = kind(settings if centers and isinstance(one, AsIn09) else one, rows, threads, first, centers)
             self._places |= {number - slices.start: (part, row) for row, number in enumerate(some)}
 
         for some in [slices[first : last + 1] for first, last in runs_of(sorted(exact))] or [slices]:

@@ -90,7 +90,7 @@ def _lacking(config: ClusterConfig, access: Access, workers: list[str], repaired
         raise Problem(500, "data_lost", f"Data is LOST in {_named(status.lost_scans, status.some_lost)}. {detail}")
     # The leader may already list a standby that is being added, which starts last.
     down = {name for role in status.health.roles for name in role.down}
-    codes = {*_NOTHING_TO_SPARE, "other_engine"} - ({"standby_down"} if down.isdisjoint(bodies) else set())
+    codes = set(_NOTHING_TO_SPARE) - ({"standby_down"} if down.isdisjoint(bodies) else set())
     lacks = [
         absent,
         ", ".join(name for name in bodies if not bodies[name]),

@@ -5,8 +5,9 @@ import itertools
 import math
 
 from msgspec import UNSET
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
+from slicefarm.model.engines import AsIn08
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.wedges import arc_deg
 
@@ -33,17 +34,9 @@ SECTORS_FACTOR = 1.5
 """About the bytes of a slice's sectors, over those of its whole pixels."""
 
 
-class AsIfNarrow(ScanSettings, frozen=True):
-    """Settings that take the path of narrow scans at any width, as all did up to release 0.8.0."""
-
-    @classmethod
-    def of(cls, settings: ScanSettings) -> "AsIfNarrow":
-        return cls(**asdict(settings))
-
-
 def least_columns(settings: ScanSettings) -> float:
     """From this width on, the scan counts as wide."""
-    return math.inf if isinstance(settings, AsIfNarrow) else LEAST_COLUMNS
+    return math.inf if isinstance(settings, AsIn08) else LEAST_COLUMNS
 
 
 def in_sectors(settings: ScanSettings) -> bool:

@@ -9,7 +9,7 @@ version by *finalising* the upgrade. Versions are numbered like the formats of f
 4   Slices have their nibbles swapped.
 5   The ledger and its callers' marks have a lineage. This is release 0.8.0.
 6   Nodes shake hands, and the ledger holds the cluster version. This is release 0.9.0.
-7   A series may have `earlier_projections`, `absent_projections` and incomplete re-runs.
+7   A series may have `earlier_projections`, `absent_projections` and incomplete re-runs. The engine is `fourier-9`.
 """
 
 from typing import NamedTuple

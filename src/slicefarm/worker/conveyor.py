@@ -13,10 +13,11 @@ from typing import Generic, NamedTuple, TypeVar
 from slicefarm.blobs.slices import Packed
 from slicefarm.engine.estimates import FIRST_LAYER, LAST_PART, first_cut
 from slicefarm.model.config import WorkerSettings
+from slicefarm.model.engines import for_engine
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import WINDOW_S, Part, ScanNews, WorkerOrders
 from slicefarm.model.scan import FRAME_PACKING, FrameKind
-from slicefarm.model.sectors import AsIfNarrow, is_corrected_late, late_flats, with_found_center
+from slicefarm.model.sectors import is_corrected_late, late_flats, with_found_center
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 from slicefarm.worker.grids import give_grids
 from slicefarm.worker.job import CHUNKS_AHEAD, LEAST_CHUNK_ANGLES, Job
@@ -384,11 +385,12 @@ class Conveyor(Generic[Pixels]):
 
     def _updated_scan(self, news: ScanNews) -> KnownScan | None:
         scan = self.scans.get(news.scan_id)
-        if not scan or (news.placing and news.settings != scan.declared):  # A series has got its centre.
-            if not news.settings:
+        settings = news.settings and for_engine(news.engine, news.settings)
+        is_outdated = scan and (scan.engine != news.engine or (news.placing and settings != scan.declared))
+        if not scan or is_outdated:  # As when a series has got its centre.
+            if not settings:
                 return None  # A delayed report told the coordinator that we know it. The next one puts that right.
-            settings = AsIfNarrow.of(news.settings) if news.as_if_narrow else news.settings
-            scan = KnownScan(news.scan_id, settings, news.origin, news.placing)
+            scan = KnownScan(news.scan_id, settings, news.origin, news.placing, news.engine)
         new_positions = {position for position, _ in news.frames} - scan.frames.keys()
         scan.take_frames(news.frames)
         for job in (job for job in self.jobs.values() if job.scan is scan):

@@ -19,9 +19,16 @@ from slicefarm.model.segments import frame_home
 
 class KnownScan:
     def __init__(
-        self, scan_id: str, settings: ScanSettings, origin: Origin | None = None, placing: Placing | None = None
+        self,
+        scan_id: str,
+        settings: ScanSettings,
+        origin: Origin | None = None,
+        placing: Placing | None = None,
+        engine: str = "",
     ) -> None:
         self.id, self.settings, self.origin = scan_id, settings, origin
+        self.engine = engine
+        """The version that its settings are for."""
         self.slots = list(origin.frame_slots(settings) if origin else settings.frame_slots())
         """By position. With `owner_id`, they say where the stores keep each frame."""
         self.placing = placing

@@ -5,6 +5,7 @@ import logging
 from collections.abc import Awaitable, Callable
 
 from slicefarm import engine
+from slicefarm.model.engines import version_in
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import wait_until_set
 
@@ -18,12 +19,13 @@ class OwnTest:
 
     def __init__(self, calibrate: Callable[[], Awaitable[None]]) -> None:
         self._calibrate, self._complaints, self._raised = calibrate, Complaints(log), asyncio.Event()
-        self.engine = self._first_engine = ""
-        """The fingerprint of what this machine computes."""
+        self.engines: dict[str, str] = {}
+        """By version: the fingerprints of what this machine computes."""
+        self._first_engines = self.engines
 
     @property
     def has_failed(self) -> bool:
-        return self._raised.is_set() or self.engine != self._first_engine
+        return self._raised.is_set() or self.engines != self._first_engines
 
     async def until_it_runs(self) -> None:
         while not (await self.calibrates() and await self._runs(self._fingerprint)):
@@ -31,7 +33,7 @@ class OwnTest:
 
     async def start(self) -> None:
         await self.until_it_runs()
-        self._first_engine = self.engine
+        self._first_engines = self.engines
         self._raised.clear()
 
     async def calibrates(self) -> bool:
@@ -42,15 +44,15 @@ class OwnTest:
         while not self.has_failed:
             await wait_until_set(self._raised, _EVERY_S)
             await self._runs(self._fingerprint)
-        if self.engine == self._first_engine:
+        if self.engines == self._first_engines:
             await asyncio.sleep(_AGAIN_AFTER_S)
             await self.until_it_runs()
-        while self.engine != self._first_engine:
+        while self.engines != self._first_engines:
             self._complaints.add("This machine computes wrongly", "check it, and re-run the scans of its last minutes")
             await asyncio.sleep(_EVERY_S)
 
     async def _fingerprint(self) -> None:
-        self.engine = await asyncio.to_thread(engine.fingerprint)
+        self.engines = {version_in(each): each for each in (await asyncio.to_thread(engine.fingerprints)).values()}
 
     async def _runs(self, test: Callable[[], Awaitable[None]]) -> bool:
         try:

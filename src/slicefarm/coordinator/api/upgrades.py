@@ -6,6 +6,7 @@ import logging
 from aiohttp import web
 from msgspec.structs import replace
 
+from slicefarm import engine
 from slicefarm.coordinator.core.fleet import LEASE_S
 from slicefarm.coordinator.term import Term
 from slicefarm.ledger.joining import raise_version
@@ -38,7 +39,9 @@ async def finalize(term: Term, _: web.Request) -> web.Response:
         raise Problem(409, "conflict", detail)
     if found.newest > found.version and term.farm.fleet.now_s < LEASE_S:
         raise unavailable("This coordinator has just taken over, and may not have heard from every worker yet.")
+    engines = await asyncio.to_thread(engine.fingerprints)
     handshake_of(term.stores.session).learn(version := await raise_version(term.ledger, found.newest))
+    term.farm.staffing.engine = engines[version]
     if version > found.version:
         log.info("The cluster has version %d now.", version, extra={"event": "finalized", "version": version})
         await _survey(term)  # Its greetings tell the other nodes.

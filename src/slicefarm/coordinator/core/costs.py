@@ -76,7 +76,7 @@ def task_bytes(scan: Queued, rows: int) -> int:
 def able_to_take(scan: Scan, workers: Iterable[Worker]) -> list[Worker]:
     """They run its engine, and have the memory for one row."""
     engine, row_bytes = scan.header.engine, task_bytes(scan, 1)
-    return [worker for worker in workers if worker.report.engine == engine and worker.report.memory_bytes >= row_bytes]
+    return [worker for worker in workers if worker.report.runs(engine) and worker.report.memory_bytes >= row_bytes]
 
 
 def fitting_rows(scan: Queued, memory_bytes: float) -> int:

@@ -10,15 +10,17 @@ from slicefarm.coordinator.core.borrowing import Borrowed, borrow
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.unsaved import Unsaved
 from slicefarm.model.api import Publication
+from slicefarm.model.engines import AsIn08, for_engine
 from slicefarm.model.errors import Problem
 from slicefarm.model.measured import as_measured
 from slicefarm.model.old_formats import (
+    predates_sectors,
     skipping_blanks_as,
 )
 from slicefarm.model.recipe import Origin
 from slicefarm.model.records import Header, Record, inputs_digest
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
-from slicefarm.model.sectors import AsIfNarrow, with_found_center
+from slicefarm.model.sectors import with_found_center
 
 
 class ScanRecords(Queued):
@@ -53,6 +55,9 @@ class ScanRecords(Queued):
             centered = with_found_center(self.acquired, self._settings.center)
             self._settings = skipping_blanks_as(self.header.engine, centered, self.blanks)
             self._skipping = len(self.blanks), self.header.engine
+        is_narrow = predates_sectors(self.header.engine) and not self.header.ended
+        if is_narrow != isinstance(self._settings, AsIn08):  # Its work is planned as its workers do it.
+            self._settings = for_engine(self.header.engine if is_narrow else "", self._settings)
         return self._settings
 
     @property
@@ -193,11 +198,6 @@ class ScanRecords(Queued):
     def use_found_center(self) -> None:
         if self.search and self.settings.center is None:
             self._settings = with_found_center(self.settings, self.search.center)
-
-    def go_as_if_narrow(self) -> None:
-        """For a stand-in that must give the bytes of an engine without sectors."""
-        self.declared = self.acquired = self._settings = AsIfNarrow.of(self.declared)
-        self.blanks = set()
 
     def published(self, row: int) -> Record | None:
         return self.records.get(slot("slices", row))

@@ -26,6 +26,7 @@ from slicefarm.engine.summing import LateLines, Summing, View
 from slicefarm.engine.sums_memory import KeptSector, aligned, loaded
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import FIRST_LIGHT, GOOD
+from slicefarm.model.engines import AsIn09
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.model.sectors import as_summed, assumed_center, can_shift, in_sectors
@@ -191,7 +192,7 @@ class SectorSum(Summing):
         self._noise.watch(self._summed, raw[:, self._own], self._raw_field)
         if self._corrections:
             self._corrections.watch(self._summed, raw)
-            if self._watched and not (self._late_flats or self._retrieval):
+            if self._watched and not (self._late_flats or self._retrieval or isinstance(self._raw, AsIn09)):
                 self._corrections.count_fills(raw[:, self._own], self._raw_field)
         bad = self._screen.bad_angles if self._raw.measured_angles else NONE
         for place in np.flatnonzero(self._course.held(slice(self._summed, self._summed + len(frames)), bad)).tolist():

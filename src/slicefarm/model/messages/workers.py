@@ -54,6 +54,8 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     boot: str
     """Differs with every start of a process."""
     engine: str
+    """The fingerprint of the one that the release before it runs too."""
+    other_engines: tuple[str, ...] = ()
     release: str = SOFTWARE
     newest_version: int = KNOWN.newest
     behind_link: bool = True
@@ -88,6 +90,9 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     cpus: tuple[str, int] | None = None
     """These four are as in `StoreReport`."""
     rack: str | None = None
+
+    def runs(self, engine: str) -> bool:
+        return engine == self.engine or engine in self.other_engines
 
 
 class Windows(msgspec.Struct, frozen=True, array_like=True):
@@ -165,8 +170,8 @@ class ScanNews(msgspec.Struct, frozen=True):
     """This worker's part of the link for the frames of sketches."""
     parts: list[Part] = []
     """The last saved one of each row, for the tasks that the worker has not yet reported."""
-    as_if_narrow: bool = False
-    """Its settings are `AsIfNarrow`."""
+    engine: str = "fourier-8"
+    """Its version. A leader of 0.9.0 names none."""
 
 
 class WorkerOrders(msgspec.Struct, frozen=True):

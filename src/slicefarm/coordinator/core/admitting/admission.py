@@ -122,7 +122,7 @@ class Admission:
         return queue
 
     def _workers(self, scan: Queued) -> list[WorkerReport]:
-        return [w.report for w in self._fleet.workers_counted_on() if w.report.engine == scan.header.engine]
+        return [w.report for w in self._fleet.workers_counted_on() if w.report.runs(scan.header.engine)]
 
     def _outlook(self, scan: Queued, queue: list[Queued], luck: Luck) -> Outlook | None:
         fleet, key = self._fleet, (scan.header.engine, luck)

@@ -96,10 +96,6 @@ _WARNINGS = {
         "For lack of capacity, {scan} could not be accepted in the last hour.",
         "The list of scans says what was short.",
     ),
-    "other_engine": (
-        "Workers with another engine than new scans get are still needed for {scan}.",
-        "Restart none of those workers meanwhile.",
-    ),
     "other_version": (
         "New scans cannot use {worker}, whose engine is not the one that they get.",
         "Install the same version everywhere.",

@@ -28,7 +28,7 @@ def judge(farm: Farm, leader: str) -> Health:
     running = [worker for worker in fleet.workers.values() if fleet.is_running(worker)]
     boots = Counter(worker.report.name for worker in running)
     working = {w.report.name for w in fleet.workers_in_use()}
-    able = {w.report.name for w in running if w.report.engine == farm.staffing.engine} & working
+    able = {w.report.name for w in running if w.report.runs(farm.staffing.engine)} & working
     expected = [name for name in farm.logbook.workers if name not in fleet.draining]
     needed = _greeted_stores(fleet).union(called.greeted)
     at_work = [worker.report for worker in running if worker.report.name in working]
@@ -80,7 +80,6 @@ def judge(farm: Farm, leader: str) -> Health:
         "unconfirmed_deletions": farm.findings.unconfirmed,
         "unknown_scans": sorted(set[str]().union(*farm.findings.unknown_scans.values())),
         "overloaded": [refusal.name for refusal in farm.logbook.recent("refused") if refusal.is_overload],
-        "other_engine": farm.staffing.with_another_engine(),
         "other_version": sorted(working - able),
         "shared_name": [name for name, count in boots.items() if count > 1],
     }

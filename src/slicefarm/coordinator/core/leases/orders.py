@@ -10,9 +10,9 @@ from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.previews import spare_bytes_per_s
 from slicefarm.coordinator.core.queued import Containing, Queued
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.engines import version_in
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import ScanNews, StandIns, WorkerOrders
-from slicefarm.model.sectors import AsIfNarrow
 
 
 def orders_for(
@@ -99,7 +99,7 @@ def _news(worker: Worker, scan: Scan, tasks: list[Task], begun: set[Task], fleet
         from_archive=scan.reads_archive,
         windows=fleet.windows_of(scan, worker),
         parts=scan.parts.to_resume((row for task in tasks if task not in begun for row in task.rows), fleet.stores),
-        as_if_narrow=isinstance(scan.declared, AsIfNarrow),
+        engine=version_in(scan.header.engine),
         stand_ins=_stand_ins(scan) if to_preview else None,
         sketching_bytes_per_s=_sketching_bytes_per_s(fleet) if to_preview and worker.report.behind_link else math.inf,
     )

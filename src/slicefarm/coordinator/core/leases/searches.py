@@ -54,7 +54,7 @@ def ask_searchers(scan: Scan, fleet: Fleet) -> list[Worker]:
         return []
     if scan.in_sectors and not (scan.searchers or may_be_off_middle) and _would_delay_frames(scan, fleet):
         return []
-    able = {w.report.boot: w for w in fleet.workers_in_use() if w.report.engine == scan.header.engine}
+    able = {w.report.boot: w for w in fleet.workers_in_use() if w.report.runs(scan.header.engine)}
     asked = {boot: at_s for boot, at_s in scan.searchers.items() if boot in able}
     is_heard = any(fleet.now_s - able[boot].heard_s < _SILENT_HOLDS * fleet.hold_of(able[boot]) for boot in asked)
     if is_heard and fleet.now_s - max(asked.values()) < _TIMEOUT_S * 2 ** (len(asked) - 1):

@@ -46,7 +46,7 @@ def queued_volumes(scans: Iterable[Scan], fleet: Fleet) -> set[Scan]:
 
 def deal(volume: Volume, fleet: Fleet, scans: Mapping[str, Scan]) -> list[tuple[Worker, Task]]:
     """All its rows, or none."""
-    workers = [w for w in fleet.workers_in_use() if w.is_prompt and w.report.engine == volume.header.engine]
+    workers = [w for w in fleet.workers_in_use() if w.is_prompt and w.report.runs(volume.header.engine)]
     settings, series_id, rate = volume.settings, volume.series.id, volumes_per_s(volume.series, workers)
     if volume.publications or rate * AHEAD_S < 1:
         return []

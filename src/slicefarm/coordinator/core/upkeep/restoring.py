@@ -24,6 +24,7 @@ from slicefarm.coordinator.core.scan_values import link_rerun
 from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.losses import Losses
+from slicefarm.engine.probe import PREVIOUS
 from slicefarm.model.messages.work import Result
 from slicefarm.model.old_formats import predates_sectors
 from slicefarm.model.segments import outer_id
@@ -115,12 +116,15 @@ class Restoring:
 
     def _start(self, scan: Scan, twin: Scan, sources: list[Stored], rows: set[int]) -> None:
         """It goes behind every accepted scan. Awaited rows go straight to the tier, where they must end up."""
+        settings, engine = scan.settings, scan.header.engine  # Its own engine chose the frames to skip.
         stand_in = copy.copy(twin)
-        stand_in.header = replace(scan.header, phase="active", order=sys.maxsize, engine=self._staffing.engine)
+        if predates_sectors(engine):
+            engine, stand_in.blanks = PREVIOUS, set()
+        elif self._staffing.lacks_workers(scan):
+            engine = self._staffing.engine
+        stand_in.header = replace(scan.header, phase="active", order=sys.maxsize, engine=engine)
         stand_in.unpublished, stand_in.awaited = rows, dict.fromkeys(rows, math.inf)
-        stand_in.failures, stand_in.declared = Failures(), scan.settings  # Its own engine chose the frames to skip.
-        if predates_sectors(scan.header.engine):
-            stand_in.go_as_if_narrow()
+        stand_in.failures, stand_in.declared = Failures(), settings
         stand_in.pacing, stand_in.publishers = Pacing(), {}
         if sources:
             link_rerun(stand_in, {source.name: source for source in sources})

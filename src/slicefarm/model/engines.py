@@ -1,0 +1,31 @@
+"""The versions of the engine that this release runs. A scan keeps the one that it was accepted with.
+
+An earlier version is asked for by the class of the settings. That is no field, so no user can ask for one.
+"""
+
+from msgspec.structs import asdict
+
+from slicefarm.model.scan import ScanSettings
+
+
+class AsIn09(ScanSettings, frozen=True):
+    """Settings that go without the fixes that have changed a slice's bytes since release 0.9.0."""
+
+
+class AsIn08(AsIn09, frozen=True):
+    """They also take the path of narrow scans at any width."""
+
+
+VERSIONS = {4: "fourier-6", 5: "fourier-7", 6: "fourier-8", 7: "fourier-9"}
+"""By the cluster version at which new scans get them. Anything that changes a slice's bytes needs a new one."""
+_CLASSES = {"fourier-6": AsIn08, "fourier-7": AsIn08, "fourier-8": AsIn09}
+
+
+def version_in(fingerprint: str) -> str:
+    return fingerprint.partition(":")[0]
+
+
+def for_engine(engine: str, settings: ScanSettings) -> ScanSettings:
+    """The settings that give the bytes of the engine with that version or fingerprint."""
+    wanted = _CLASSES.get(version_in(engine), ScanSettings)
+    return settings if type(settings) is wanted else wanted(**asdict(settings))

@@ -4,13 +4,23 @@ import pytest
 
 from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.engine.probe import OLDER, PREVIOUS
+from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import ENGINE, Stage, settings
 
+OF_0_9 = "fourier-8:0136f608dbdcb70e"
 WIDE = {"columns": 512, "angles": 128}
 
 
-def after_an_upgrade(engine, **fields):
+def upgraded():
     stage = Stage()
+    for worker in stage.workers.values():
+        worker["other_engines"] = OLDER, PREVIOUS, OF_0_9
+    stage.wait(1)
+    return stage
+
+
+def after_an_upgrade(engine, **fields):
+    stage = upgraded()
     stage.save(scan := stage.accept("g/old", settings(rows=16, **fields)))
     stage.result("w0", scan, 3)
     stage.farm.catalog.change_header(scan, engine=engine)
@@ -18,23 +28,27 @@ def after_an_upgrade(engine, **fields):
     return stage, scan
 
 
-@pytest.mark.parametrize(("engine", "remove_rings"), [(OLDER, False), (PREVIOUS, False), (PREVIOUS, True)])
-def test_it_is_finished_if_the_new_engine_makes_the_same_bytes(engine, remove_rings):
-    stage, scan = after_an_upgrade(engine, columns=500, remove_rings=remove_rings)
+@pytest.mark.parametrize("shape", [{"columns": 500}, WIDE])
+@pytest.mark.parametrize(("engine", "rings"), [(OLDER, False), (PREVIOUS, False), (PREVIOUS, True), (OF_0_9, True)])
+def test_it_is_finished_with_its_own_engine(engine, rings, shape):
+    stage, scan = after_an_upgrade(engine, remove_rings=rings, **shape)
+    told = {news.engine for worker in stage.farm.fleet.workers.values() for news in stage.farm.orders_for(worker).scans}
+    assert told == {engine.partition(":")[0]} and scan.in_sectors == ((engine, shape) == (OF_0_9, WIDE))
     for row in set(stage.rows("w0") + stage.rows("w1")) - {3}:
-        stage.result("w0", scan, row)
-    assert (scan.state, scan.header.engine) == ("complete", ENGINE)
+        stage.result("w0", scan, row, engine=engine)
+    assert (scan.state, scan.header.engine) == ("complete", engine)
+    assert (again := stage.rerun("g/again", scan)).header.engine == ENGINE and again.in_sectors == (shape == WIDE)
 
 
 def test_a_wide_one_with_no_slice_yet_goes_on_in_sectors():
-    stage = Stage()
+    stage = upgraded()
     stage.save(scan := stage.accept("g/old", settings(rows=16, **WIDE)))
     stage.farm.catalog.change_header(scan, engine=PREVIOUS)
     stage.wait(2)
     assert scan.header.engine == ENGINE and scan.in_sectors and stage.rows("w0") + stage.rows("w1")
 
 
-@pytest.mark.parametrize(("engine", "fields"), [(OLDER, {"columns": 500, "remove_rings": True}), (PREVIOUS, WIDE)])
+@pytest.mark.parametrize(("engine", "fields"), [(OLDER, {"columns": 500, "remove_rings": True}), ("fourier-5:0", WIDE)])
 def test_it_fails_with_the_reason_if_the_new_engine_changes_its_slices(engine, fields):
     stage, scan = after_an_upgrade(engine, **fields)
     assert (scan.state, scan.header.engine, len(scan.publications)) == ("failed", engine, 1)
@@ -43,7 +57,7 @@ def test_it_fails_with_the_reason_if_the_new_engine_changes_its_slices(engine, f
     assert stage.rerun("g/again", scan).header.engine == ENGINE
 
 
-NEXT = {"engine": "engine-2", "release": "slicefarm next"}
+NEXT = {"other_engines": ("engine-2",), "release": "slicefarm next"}
 
 
 def restart(stage, name, **fields):
@@ -52,14 +66,25 @@ def restart(stage, name, **fields):
     stage.wait(3)
 
 
-def test_new_scans_get_the_engine_of_most_workers_and_health_names_those_that_need_the_rest():
+def test_new_scans_keep_to_the_engine_that_both_releases_run():
     stage = Stage(workers=3)
     restart(stage, "w0", **NEXT)
-    stage.save(old := stage.accept("g/old", settings(rows=16, columns=500)))
     restart(stage, "w1", **NEXT)
-    new = stage.accept("g/new", settings(rows=16, columns=500))
-    assert (old.header.engine, new.header.engine) == (ENGINE, "engine-2")
-    assert ["(g/old)" in it.detail for it in judge(stage.farm, "c").alarms if it.code == "other_engine"] == [True]
+    stage.save(scan := stage.accept("g/new", settings(rows=96, columns=500)))
+    stage.wait(0.5)
+    assert scan.header.engine == ENGINE and all(map(stage.rows, stage.workers))
+    assert "other_version" not in [it.code for it in judge(stage.farm, "c").alarms]
+
+
+@pytest.mark.parametrize("fields", [NEXT, {"engine": "engine-2", "other_engines": (ENGINE,)}])
+def test_an_upgrade_of_half_the_workers_makes_no_scan_late(fields):
+    stage = BusyStage(6, gups=0.01)
+    scan = stage.stream("g/old", settings(30, 256, 1200, fps=600))
+    for name in "w0", "w1", "w2":
+        stage.workers[f"{name}-upgraded"] = stage.workers.pop(name) | fields
+        stage.names[f"{name}-upgraded"] = name
+    stage.run(200)
+    assert scan.state == "complete" and stage.tails_s["g/old"] < 60
 
 
 @pytest.mark.parametrize("fields", [{"engine": "engine-2"}, NEXT | {"engine": f"{ENGINE}:other bytes"}])
@@ -70,13 +95,11 @@ def test_machines_that_compute_wrongly_do_not_outvote_the_leader(fields):
     assert stage.accept("g/new", settings(rows=16, columns=500)).header.engine == ENGINE
 
 
-def test_a_scan_with_slices_waits_a_while_for_the_last_worker_of_its_engine():
+def test_a_scan_with_slices_outlasts_the_last_worker_of_its_release():
     stage = Stage(workers=2)
     stage.save(scan := stage.accept("g/old", settings(rows=16, columns=500)))
     stage.result("w0", scan, 3)
     restart(stage, "w0", **NEXT)
     del stage.workers["w1"]
-    stage.wait(100)
-    assert not scan.header.ended and scan.header.engine == ENGINE
-    stage.wait(25)
-    assert scan.state == "failed"
+    stage.wait(125)
+    assert not scan.header.ended and scan.header.engine == ENGINE and stage.rows("w0 again")

@@ -12,7 +12,7 @@ from tests.bridges.beamline import Beamline
 from tests.bridges.test_order import fly, rippled
 from tests.engine.test_bad_frames import scan
 from tests.known_issues.expecting import open_bug, the_bug
-from tests.sources.scan_files import PROJECTIONS, Read, dxchange
+from tests.sources.scan_files import Read, dxchange
 from tests.system.commands import slicefarm
 
 
@@ -34,17 +34,6 @@ def test_a_first_angle_that_was_never_written_is_not_used(tmp_path):
         angles = Read(dxchange(tmp_path / "a.h5", theta=(np.r_[0, true[1:]], "degrees"))).settings.angles_deg
         with the_bug():
             assert angles == pytest.approx(true, abs=0.1)
-
-
-@open_bug
-def test_a_series_keeps_angles_that_are_a_little_uneven_or_is_refused(tmp_path):
-    true = np.arange(36) * 15.0
-    true[15:20] += 2.5
-    path = dxchange(tmp_path / "a.h5", data=np.tile(PROJECTIONS, (3, 1, 1)), theta=(true, "degrees"))
-    with contextlib.suppress(Problem):
-        angles = Read(path, window=12).settings.volume(1).angles_deg
-        with the_bug():
-            assert angles == pytest.approx(true[12:24], abs=0.1)
 
 
 def without_tomoscan():

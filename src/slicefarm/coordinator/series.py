@@ -1,6 +1,7 @@
 """The shell around series: it loads their segments, looks for their frames, and runs their errands."""
 
 import asyncio
+import itertools
 import logging
 import random
 from collections.abc import Awaitable, Callable, Collection, Iterable
@@ -23,6 +24,7 @@ from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem
 from slicefarm.model.old_formats import headers_in
 from slicefarm.model.records import NAMES_PREFIX, Header, ScanKeys
+from slicefarm.model.scan import FrameKind
 from slicefarm.model.segments import (
     Kind,
     inner_id,
@@ -57,7 +59,7 @@ class _Term(Protocol):
 
     async def name_of(self, name: str, scan_id: str) -> str: ...
 
-    async def look_for_frames(self, scan: Stored) -> None: ...
+    async def look_for_frames(self, scan: Stored, lag_s: float = ..., /) -> None: ...
 
 
 class SeriesShell:
@@ -112,11 +114,32 @@ class SeriesShell:
 
     async def _keepers_of(self, volume: Volume) -> tuple[Stored, list[Segment]]:
         """Of its flats and darks, and of its projections."""
-        origin, name_of = volume.series.origin, self._term.name_of
-        source = await self._named(await name_of(origin.scan, origin.scan_id) if origin else volume.series.name)
-        lender = await name_of(origin.lender, origin.lender_id) if origin and origin.lender else source.name
-        references = await self._term.scan(lender)
+        source, references = await self._sources_of(volume.series)
         return references, await self.frames_of(source, source.course.projections.segments_of(volume.projections))
+
+    async def _sources_of(self, series: Stored) -> tuple[Series, Stored]:
+        """The scan with its projections, and that with its flats and darks."""
+        origin, name_of = series.origin, self._term.name_of
+        source = await self._named(await name_of(origin.scan, origin.scan_id) if origin else series.name)
+        lender = await name_of(origin.lender, origin.lender_id) if origin and origin.lender else source.name
+        return source, await self._term.scan(lender)
+
+    async def missing_from(self, series: Series, volume: Volume, lag_s: float) -> dict[FrameKind, list[int]]:
+        """Its projections have their numbers in the series. Those of a scan that is gone are all missing."""
+        if series.does_without or not volume.unpublished:
+            return {}
+        try:
+            source, references = await self._sources_of(series)
+        except Problem as problem:
+            if problem.code not in GONE:
+                raise
+            return {"projections": list(volume.projections)}
+        await self._term.look_for_frames(source, lag_s)
+        saved = source.course.projections
+        await self.frames_of(source, set(saved.unseen).intersection(saved.segments_of(volume.projections)))
+        missing = references.missing_frames()
+        missing["projections"] = [*itertools.chain(*saved.gaps(volume.projections))]
+        return {kind: some for kind, some in missing.items() if some}
 
     async def frames_of(self, series: Series, segments: Iterable[int]) -> list[Segment]:
         return [found for number in segments if (found := await self.segment(series, Kind.FRAMES, number))]

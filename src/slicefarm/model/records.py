@@ -163,6 +163,14 @@ class Header(msgspec.Struct, frozen=True):
         return self.phase != "deleted" and self.archive != "done"
 
 
+class FromFrames(msgspec.Struct, frozen=True, array_like=True):
+    """What a volume's recipe owes to the records of its frames."""
+
+    blanks: tuple[tuple[int, int], ...]
+    """The first and the last position of each run of frames of zeros."""
+    angles_deg: tuple[float, ...]
+
+
 class Record(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
     digest: str
     holders: tuple[str, ...]
@@ -173,6 +181,8 @@ class Record(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaul
     """For a slice. Once it is published, frames that other records of the scan name may be missing from `left_out`."""
     angle_deg: float | None = None
     """For a projection, if its scan has measured angles."""
+    from_frames: FromFrames | None = None
+    """For the first slice of a re-run's volume, which may outlast its frames."""
 
     def counted_in(self, tally: FlawTally) -> "Record":
         """Without the frames that the tally knew of."""

@@ -115,15 +115,6 @@ class Series(Queued):
         )
         return has_less or not segment.header.ended
 
-    def missing_from(self, volume: Volume) -> dict[FrameKind, list[int]]:
-        """Its projections have their numbers in the series."""
-        if self.does_without:
-            return {}
-        gaps = (self.source or self).course.projections.gaps(volume.projections)
-        missing = (self.lender or self.source or self).missing_frames()
-        missing["projections"] = [*itertools.chain(*gaps)]
-        return {kind: some for kind, some in missing.items() if some}
-
     @property
     def is_wound_up(self) -> bool:
         """It has ended, and so have all its segments."""

@@ -13,12 +13,16 @@ from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.model.errors import Problem
 from slicefarm.model.incomplete import origin_of_volume, volume_without
+from slicefarm.model.measured import with_angles
 from slicefarm.model.messages.workers import Placing
-from slicefarm.model.records import Record
+from slicefarm.model.records import FromFrames, Record
 from slicefarm.model.report import Report
 from slicefarm.model.scan import ScanSettings, slot, volume_name
 from slicefarm.model.segments import Kind, inner_id, segment_name, slice_home
+from slicefarm.model.selection import numbers_of, runs_of
 
+_MOST_ANGLES_A_SLICE = 16
+"""With more in their records, a segment of slices would outgrow the records of the longest scan."""
 _ANGLES_GONE = "It has only the planned angles, since the measured ones are with frames that cannot be found."
 _FRAMES_AWAY = "Its frames are out of reach, so any warnings about frames of zeros or measured angles are left out."
 
@@ -134,10 +138,27 @@ class Volume(Scan):
         self.take_slices(dict(sorted(found.items(), key=lambda item: item[1].seq)))
 
     def take_slices(self, records: Mapping[int, Record]) -> dict[int, Record]:
+        if records and self.origin and not self.publications:
+            row, first = next(iter(records.items()))
+            if first.from_frames:
+                self._recall(first.from_frames)
+            elif not self.unsaved:
+                records = {**records, row: replace(first, from_frames=self._from_frames())}
         taken = super().take_slices(records)
         if not self.unpublished:
             self.header = replace(self.header, phase="complete")
         return taken
+
+    def _from_frames(self) -> FromFrames | None:
+        has_room = self.declared.angles <= _MOST_ANGLES_A_SLICE * self.declared.slices
+        angles_deg = self.acquired.angles_deg if self.declared.measured_angles and has_room else ()
+        return FromFrames(runs_of(sorted(self.blanks)), angles_deg) if self.blanks or angles_deg else None
+
+    def _recall(self, kept: FromFrames) -> None:
+        self.blanks.update(numbers_of(kept.blanks))
+        if kept.angles_deg:
+            self.acquired = self._settings = with_angles(self.declared, kept.angles_deg)
+            self._skipping = None
 
     def take_frames(self, references: Stored, segments: Iterable[Segment]) -> bool:
         """Those that it lacks, and any that have moved. Returns whether it has got a new one."""

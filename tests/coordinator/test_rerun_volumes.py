@@ -1,0 +1,47 @@
+"""What a volume of a re-run says of frames that belong to another scan."""
+
+import pytest
+from msgspec.structs import replace
+
+from slicefarm.model.blanks import blank_digest
+from slicefarm.model.messages.stores import SavedFrames
+from slicefarm.model.segments import Kind, inner_id
+from tests.coordinator.stage import Stage, record_frames
+from tests.coordinator.terms import next_term
+from tests.coordinator.test_segments import WINDOW, records_of
+from tests.coordinator.test_series_admission import series as series_settings
+from tests.coordinator.test_series_endings import cancelled, work_off
+
+
+async def recipes_around_a_deletion(rows, is_measured):
+    stage, planned = Stage(), series_settings(10, rows=rows, columns=16, fps=1000, window=WINDOW)
+    stage.save(series := stage.accept("g/a", replace(planned, measured_angles=is_measured)), ["flats/0"])
+    record_frames(stage.ledger, series.id, series.records)
+    frames = records_of(range(WINDOW))
+    if is_measured:
+        frames = {slot: replace(it, angle_deg=k * 170 / WINDOW) for k, (slot, it) in enumerate(frames.items())}
+    frames["projections/0"] = replace(frames["projections/0"], digest=blank_digest(rows, planned.row_bytes))
+    record_frames(stage.ledger, home := inner_id(series.id, Kind.FRAMES, 0), frames)
+    stage.farm.frames.reported(SavedFrames(home, frames, {"store": 1.0}))
+    assert work_off(stage, rerun := stage.rerun("g/b", series, volumes=1)).state == "complete"
+    before = rerun.volume(0, None).recipe().settings
+    assert before.skip_projections == (0,) and (before.angles_deg[1] == 170 / WINDOW) == is_measured
+    stage.farm.lifecycle.scan_deleted(series)
+    stage.settle()
+    async with next_term(stage) as term:
+        await term.series.recall_frames(volume := await term.series.volume(await term.scan("g/b"), 0), must_know=True)
+        return before, volume.recipe().settings
+
+
+@pytest.mark.parametrize(("rows", "is_measured"), [(2, False), (WINDOW // 16 + 1, True)])
+async def test_it_keeps_its_recipe_when_the_original_is_deleted(rows, is_measured):
+    before, after = await recipes_around_a_deletion(rows, is_measured)
+    assert after == before
+
+
+async def test_it_lists_its_missing_frames_once_the_rerun_has_ended():
+    series, _ = cancelled(stage := Stage(), set(range(3 * WINDOW)) - {WINDOW + 5})
+    assert work_off(stage, stage.rerun("g/b", series)).state == "failed"
+    async with next_term(stage) as term:
+        volume = await term.series.volume(rerun := await term.scan("g/b"), 1)
+        assert await term.series.missing_from(rerun, volume, 0) == {"projections": [WINDOW + 5]}

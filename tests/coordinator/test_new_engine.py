@@ -8,7 +8,7 @@ from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import ENGINE, Stage, settings
 
 OF_0_9 = "fourier-8:0136f608dbdcb70e"
-WIDE = {"columns": 512, "angles": 128}
+WIDE = {"columns": 512, "angles": 128, "flats": 2}
 
 
 def upgraded():

@@ -23,7 +23,8 @@ async def recipes_around_a_deletion(rows, is_measured):
     frames["projections/0"] = replace(frames["projections/0"], digest=blank_digest(rows, planned.row_bytes))
     record_frames(stage.ledger, home := inner_id(series.id, Kind.FRAMES, 0), frames)
     stage.farm.frames.reported(SavedFrames(home, frames, {"store": 1.0}))
-    assert work_off(stage, rerun := stage.rerun("g/b", series, volumes=1)).state == "complete"
+    rerun = stage.rerun("g/b", series, volumes=1)
+    assert work_off(stage, rerun).state == "complete"
     before = rerun.volume(0, None).recipe().settings
     assert before.skip_projections == (0,) and (before.angles_deg[1] == 170 / WINDOW) == is_measured
     stage.farm.lifecycle.scan_deleted(series)

@@ -7,6 +7,7 @@ from slicefarm.engine.probe import PREVIOUS
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import SOFTWARE, CenterSearch, Rerun
 from tests.coordinator.stage import ENGINE, Stage, settings
+from tests.coordinator.test_new_engine import upgraded
 
 
 def scan_that_lost(stage, *slots):
@@ -132,7 +133,7 @@ def test_a_scan_that_cannot_be_read_at_all_does_not_count_its_lost_frames_as_unr
 
 @pytest.mark.parametrize(("engine", "software"), [(ENGINE, SOFTWARE), (PREVIOUS, "slicefarm 0.8.0")])
 def test_a_scan_of_an_earlier_release_keeps_its_maker_and_is_recomputed_on_the_path_that_made_it(engine, software):
-    stage = Stage()
+    stage = upgraded()
     stage.finish(scan := stage.accept("g/a", settings()))
     stage.farm.catalog.change_header(scan, engine=engine)
     assert scan.recipe().software == software

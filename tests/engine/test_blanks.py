@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from benchmarks.scenes import Scene, turn
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.blanks import blank_digest, skipping_blanks
+from slicefarm.model.engines import for_engine
 from slicefarm.model.records import Header, Record
 from tests.engine.scans import frames_of, slices_of
 
@@ -28,7 +29,7 @@ def test_a_stored_scan_keeps_the_rule_of_its_engine_until_it_adopts_the_new_one(
     scan = Scan("g/a", Header("id", "active", 1, "fourier-5:0"), SETTINGS, records)
     assert scan.recipe().settings.skip_projections == (7,)
     scan.header = replace(scan.header, engine="fourier-6:0")
-    assert scan.recipe().settings == SETTINGS
+    assert scan.recipe().settings == for_engine("fourier-6", SETTINGS)
 
 
 @pytest.mark.parametrize("recipe", [{}, {"remove_rings": True}])

@@ -77,3 +77,15 @@ def test_the_path_of_narrow_scans_gives_a_wide_one_the_bytes_of_release_0_8(chan
         settings = for_engine(PREVIOUS, ScanSettings(**fields | changes))
         slices = np.stack([*engine.reconstruct(settings, read_band, threads)])
     assert xxhash.xxh3_64_hexdigest(slices.tobytes()) == digest
+
+
+def test_a_scan_of_release_0_9_keeps_its_bytes_where_a_pixel_sticks_late():
+    settings = ScanSettings(
+        rows=1, columns=512, angles_deg=np.arange(600) * 0.3, center=255.5, flats=4, remove_rings=True
+    )
+    counts = (np.arange(604 * 512) ** 3 % 7919 % 401 + 20_000).reshape(604, 1, 512).astype(np.uint16)
+    counts[4:, :, 100] += 6000
+    counts[-60:, :, 100] = 65535
+    frames = {"darks": counts[:0], "flats": counts[:4], "projections": counts[4:]}
+    old, new = (slices_of(each, frames).tobytes() for each in (for_engine("fourier-8", settings), settings))
+    assert old != new and xxhash.xxh3_64_hexdigest(old) == "62765c24cd1c487d"

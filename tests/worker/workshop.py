@@ -12,6 +12,7 @@ from slicefarm.blobs.bands import pack_frame
 from slicefarm.engine import Threads, reconstruct
 from slicefarm.model.blanks import skipping_blanks
 from slicefarm.model.config import WorkerSettings
+from slicefarm.model.engines import VERSIONS
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import ScanNews, Usage, WorkerOrders
 from slicefarm.model.recipe import Origin, Rerun, Sweep
@@ -19,6 +20,7 @@ from slicefarm.model.records import Record, digest_of
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import with_found_center
 from slicefarm.model.speed import Speed
+from slicefarm.model.versions import KNOWN
 from slicefarm.worker.computing import Computer
 from slicefarm.worker.conveyor import Conveyor
 from tests.bands import cut_band
@@ -97,7 +99,8 @@ class Workshop(contextlib.ExitStack):
     async def take(self, positions, with_center=False):
         """Hears that these frames are saved, and does all that it can."""
         frames, center = [(each, self.made.record(each)) for each in positions], self.made.axis if with_center else None
-        news = ScanNews("a", self.settings, frames, ("", 0), [], [], {}, origin=self._origin, center=center)
+        fields = {"origin": self._origin, "center": center, "engine": VERSIONS[KNOWN.newest]}
+        news = ScanNews("a", self.settings, frames, ("", 0), [], [], {}, **fields)
         while True:
             tasks = [task for task in self._tasks if set(task.rows) - self.slices.keys()]
             told = replace(news, published=list(self.slices), spills=self._spills)

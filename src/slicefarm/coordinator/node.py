@@ -80,7 +80,7 @@ async def _run(config: ClusterConfig, node: Node) -> None:
 class _Coordinator:
     def __init__(self, config: ClusterConfig, name: str, session: aiohttp.ClientSession, ledger: Ledger) -> None:
         self._config, self._name, self._session, self._ledger = config, name, session, ledger
-        self._engine = engine.fingerprint()
+        self._engines = engine.fingerprints()
         self._loader = Loader(ledger)
         self._standby = Standby(ledger, name, self._loader, node_named(config.coordinators, name).url)
         self.turns, self.forwarder = Turns(), Forwarder(config, session, self._standby)
@@ -137,7 +137,7 @@ class _Coordinator:
             self._not_loading.set()
         log.info("Serving, with %d active scans.", len(catalog.open))
         farm, stores = (
-            Farm(self._config, catalog, self._engine, fence.term),
+            Farm(self._config, catalog, self._engines[handshake_of(self._session).version], fence.term),
             Stores(self._session, self._config, "tier"),
         )
         term = Term(farm, fence, self._ledger, stores, self._loader.began_at)

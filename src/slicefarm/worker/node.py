@@ -27,12 +27,14 @@ from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.blobs.protocol import Priority
 from slicefarm.blobs.slices import Packed
 from slicefarm.model.config import ClusterConfig, Placement, WorkerSettings
+from slicefarm.model.engines import VERSIONS
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.probes import LinkProbe
 from slicefarm.model.messages.work import Failure, Result, Searched, Task
 from slicefarm.model.messages.workers import WINDOW_S, Part, Usage, WorkerOrders, WorkerReport
 from slicefarm.model.records import Record
 from slicefarm.model.report import RowCheck
+from slicefarm.model.versions import KNOWN
 from slicefarm.net.calls import node_session
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.cpus import own_cpus
@@ -336,7 +338,8 @@ class _Worker:
     def _tell(self, stored: _Stored, check: RowCheck | None) -> None:
         job, row, record = stored
         noted = replace(record, flaws=self._computer.flaws(job, row))
-        result = Result(self._boot, job.scan.id, row, job.scan.inputs, self.own_test.engine, noted, check)
+        engine = self.own_test.engines[job.scan.engine]
+        result = Result(self._boot, job.scan.id, row, job.scan.inputs, engine, noted, check)
         self._outbox.add(result)
         job.told_rows.add(row)
 
@@ -436,7 +439,8 @@ class _Worker:
         return WorkerReport(
             name=self._name,
             boot=self._boot,
-            engine=self.own_test.engine,
+            engine=(shared := self.own_test.engines.get(VERSIONS[KNOWN.oldest], "")),
+            other_engines=tuple(each for each in self.own_test.engines.values() if each != shared),
             behind_link=self._behind_link,
             rack=self._rack,
             members=self._stores.members.digest,

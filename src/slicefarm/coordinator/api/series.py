@@ -36,12 +36,7 @@ async def get_volume(term: Term, request: web.Request) -> web.Response:
     assert isinstance(volume, Volume) and isinstance(volume.series, Series)
     series = volume.series
     await term.series.recall_frames(volume)
-    owner, missing = series.source or series, {}
-    if volume.unpublished and not owner.origin:
-        await term.look_for_frames(owner, STATUS_LAG_S)
-        saved = owner.course.projections
-        await term.series.frames_of(owner, set(saved.unseen).intersection(saved.segments_of(volume.projections)))
-        missing = series.missing_from(volume)
+    missing = await term.series.missing_from(series, volume, STATUS_LAG_S)
     status = term.farm.statuses.of(volume, listing_frames=False)
     is_active = volume.header.phase == "active"
     status = replace(

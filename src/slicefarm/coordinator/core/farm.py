@@ -177,7 +177,6 @@ class Farm:
     def time_passed(self, elapsed_s: float) -> None:
         held_up = any(scan.reads_archive or scan.blocked for scan in self.catalog.open.values())
         self.audits.survey_due |= self.fleet.time_passed(elapsed_s, held_up)
-        self.staffing.time_passed()
         self._silences.time_passed()
         self.planner.time_passed()
         self.slowness.time_passed(elapsed_s, self.roll_call)

@@ -28,6 +28,7 @@ from slicefarm.engine.probe import keeps_bytes
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
 from slicefarm.model.moments import LedgerMoment
+from slicefarm.model.old_formats import predates_sectors
 from slicefarm.model.recipe import SOFTWARE, CenterSearch
 
 _BUSY_STORES_FACTOR = 4
@@ -84,6 +85,11 @@ class Lifecycle:
         was_cold, series.was_cold = series.was_cold, series.is_cold
         if was_cold and not (series.is_cold or owner.last_flats_are_due):  # No forecast had its backlog at this time.
             series.overran_s = self._fleet.now_s
+        if source:
+            saved = series.declared.windowing.within(source.saved_projections).count
+            had, series.volumes_saved = series.volumes_saved, min(saved, course.volumes.limit)
+            if had < series.volumes_saved:
+                self._tails.awaits_its_source(series)
         self._volumes.look_after(series)
         self._segments.rest(series, silence_s)
         if source and not course.volumes.limit:
@@ -211,12 +217,12 @@ class Lifecycle:
             self._notes.add(f"scan_{phase}", f"Scan {scan.name!r} is {phase}.", scan=scan.name)
 
     def _adopt_new_engine(self, scan: Queued) -> None:
-        """One scan never mixes versions. So once it has a slice, it goes on only if both make the same bytes of it."""
-        if scan.header.ended or not self._staffing.lacks_workers(scan):
+        """A scan keeps an engine that this release runs. One from before sectors takes the new one while it can."""
+        own, engine, is_lacking = scan.header.engine, self._staffing.engine, self._staffing.lacks_workers(scan)
+        if scan.header.ended or not (is_lacking or predates_sectors(own)):
             return
-        engine, sweep = self._staffing.engine, scan.origin.asked.sweep if scan.origin else None
-        if not scan.final_slices or keeps_bytes(scan.header.engine, scan.volume_settings, sweep):
+        if not scan.final_slices:
             self._catalog.change_header(scan, engine=engine, software=SOFTWARE)
-        elif not self._staffing.may_get_workers_back(scan):
-            other = f"Its first slices were made by the engine {scan.header.engine}, and {engine} makes others."
+        elif is_lacking or not keeps_bytes(own, scan.volume_settings, scan.sweep):
+            other = f"Its first slices were made by the engine {own}, and {engine} makes others."
             self._fail(scan, f"{other} Its frames are kept, so re-run it.")

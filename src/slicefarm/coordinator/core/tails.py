@@ -66,7 +66,7 @@ class Tails:
             scan.header = replace(scan.header, tail_from=now)
 
     def awaits_its_source(self, rerun: Queued) -> None:
-        """It has done all that a running series has frames for, so its tail has not begun."""
+        """The series that it follows has lacked frames for it until now, so its tail has not begun before."""
         rerun.last_frame.heard_at = now = self._clocks.at(self._now_s())
         rerun.last_frame.not_before(now)
 

@@ -55,7 +55,7 @@ class Rescuing:
     def _rescue(self, queue: list[Queued], before: Container[Queued]) -> None:
         waited_s, overrun = {scan: self._waited_s(scan) for scan in queue}, _overrun(queue)
         by_need = sorted(queue, key=lambda it: (it in overrun, _left_s(it) + it.declared.deadline_s - waited_s[it]))
-        workers = [it.report for it in self._fleet.workers_in_use() if it.report.engine == queue[0].header.engine]
+        workers = [it.report for it in self._fleet.workers_in_use() if it.report.runs(queue[0].header.engine)]
         if by_need == queue or not workers:
             return
         outlook = Outlook(self._fleet, self._config, workers, queue, luck=None)

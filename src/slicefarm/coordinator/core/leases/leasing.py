@@ -266,7 +266,7 @@ class Leasing:
         self._counters["adopted_leases"] += 1
 
     def _may_work_on(self, worker: Worker, scan: Scan) -> bool:
-        is_able = self._fleet.is_healthy(worker) and worker.report.engine == scan.header.engine
+        is_able = self._fleet.is_healthy(worker) and worker.report.runs(scan.header.engine)
         return scan.header.phase == "active" and not scan.failures.verdict and is_able
 
     def _leases(self, scan: Queued) -> list[tuple[Worker, Lease]]:

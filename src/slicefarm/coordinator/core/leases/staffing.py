@@ -1,7 +1,6 @@
 """Which scans the workers can get on with, and what the others lack."""
 
 import math
-from collections import Counter
 from dataclasses import dataclass, field
 
 from slicefarm.coordinator.core.catalog import Catalog
@@ -10,8 +9,6 @@ from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.model.events import seq_at_loss
-from slicefarm.model.messages.workers import WorkerReport
-from slicefarm.model.recipe import SOFTWARE
 from slicefarm.model.segments import outer_id
 
 GRACE_S = 0.8
@@ -23,28 +20,9 @@ class Staffing:
     _catalog: Catalog
     _fleet: Fleet
     _logbook: Logbook
-    _leaders_engine: str
-    engine: str = field(init=False)
-    """The one that new scans get. In an upgrade it goes with most workers, or in a tie with the latest to start."""
+    engine: str
+    """The one that new scans get. It follows the cluster version, so every sound worker runs it."""
     _cleared: set[str] = field(default_factory=set)
-
-    def __post_init__(self) -> None:
-        self.engine = self._leaders_engine
-
-    def time_passed(self) -> None:
-        reports = (worker.report for worker in reversed(self._fleet.workers_in_use()))
-        if votes := Counter(report.engine for report in reports if self._may_be_right(report)):
-            self.engine = votes.most_common(1)[0][0]
-
-    def _may_be_right(self, report: WorkerReport) -> bool:
-        """Only another release can have another engine. With the leader's, other bytes show a faulty machine."""
-        own, its = self._leaders_engine, report.engine
-        return its == own or (report.release != SOFTWARE and its.partition(":")[0] != own.partition(":")[0])
-
-    def with_another_engine(self) -> list[str]:
-        """The names of the running scans that would be stranded if the remaining workers were upgraded."""
-        others = self._engines() - {self.engine}
-        return [scan.name for scan in self._catalog.active() if scan.header.engine in others]
 
     def may_have_ended(self, scan: Queued) -> bool:
         """It is from before a restore of the ledger, and gets no leases until it is cleared."""
@@ -53,10 +31,6 @@ class Staffing:
 
     def scan_cleared(self, scan: Queued) -> None:
         self._cleared.add(scan.id)
-
-    def may_get_workers_back(self, scan: Queued) -> bool:
-        """One with its engine has been heard lately."""
-        return any(worker.report.engine == scan.header.engine for worker in self._fleet.workers.values())
 
     @property
     def admitting(self) -> bool:
@@ -84,17 +58,18 @@ class Staffing:
         ]
 
     def lacks_workers(self, scan: Queued) -> bool:
-        """It is from before an upgrade, and every worker is from after it."""
+        """The workers are sound, and none runs its engine."""
         if scan.header.engine == self.engine or not self.admitting:
             return False
-        return self._engines() == {self.engine}
+        reports = [worker.report for worker in self._fleet.healthy_workers()]
+        return bool(reports) and all(it.runs(self.engine) and not it.runs(scan.header.engine) for it in reports)
 
     def lack_of_workers(self, scan: Queued) -> str | None:
         """A draining worker still finishes the rows that it holds."""
         if self.may_have_ended(scan):
             return "It may have ended before the ledger was restored. Waiting for `slicefarm rebuild`."
         workers, draining = self._fleet.healthy_workers(), self._fleet.draining
-        if not (able := [worker for worker in workers if worker.report.engine == scan.header.engine]):
+        if not (able := [worker for worker in workers if worker.report.runs(scan.header.engine)]):
             other = f"No worker runs this scan's engine, {scan.header.engine}. Start one, or re-run the scan."
             return other if workers else "Waiting for workers: none is running."
         if all(w.report.name in draining and all(task.scan_id != scan.id for task in w.leases) for w in able):
@@ -108,6 +83,3 @@ class Staffing:
         most_bytes = max((worker.report.memory_bytes for worker in self._fleet.workers_in_use()), default=math.inf)
         unfit = [scan for scan in scans if self.admitting and task_bytes(scan, 1) > most_bytes]
         return [scan for scan in unfit if not self._fleet.leases_by_scan()[scan.id]]
-
-    def _engines(self) -> set[str]:
-        return {worker.report.engine for worker in self._fleet.healthy_workers()}

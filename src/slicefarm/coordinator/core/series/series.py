@@ -1,6 +1,7 @@
 """A series in the queue. It keeps its own flats, darks and centre, and a tally of its segments."""
 
 import itertools
+import math
 from collections import deque
 from collections.abc import Collection, Mapping
 from typing import Self
@@ -80,8 +81,8 @@ class Series(Queued):
         self.unfed = 0.0
         """The frames that have come since its volumes were last given any between two ticks."""
         self.has_ended_segments = False
-        self.was_cold = False
-        """At the last tick."""
+        self.was_cold, self.volumes_saved = False, math.inf
+        """At the last tick. The second counts a re-run's volumes that its source has the projections for."""
         for place, record in records.items():
             self.remember(place, record)
 

@@ -8,9 +8,9 @@ from slicefarm.model.messages.stores import SavedFrames
 from slicefarm.model.segments import Kind, inner_id
 from tests.coordinator.stage import Stage, record_frames
 from tests.coordinator.terms import next_term
-from tests.coordinator.test_segments import WINDOW, records_of
+from tests.coordinator.test_segments import WINDOW, acquiring, records_of
 from tests.coordinator.test_series_admission import series as series_settings
-from tests.coordinator.test_series_endings import cancelled, work_off
+from tests.coordinator.test_series_endings import cancelled, send, work_off
 
 
 async def recipes_around_a_deletion(rows, is_measured):
@@ -46,3 +46,13 @@ async def test_it_lists_its_missing_frames_once_the_rerun_has_ended():
     async with next_term(stage) as term:
         volume = await term.series.volume(rerun := await term.scan("g/b"), 1)
         assert await term.series.missing_from(rerun, volume, 0) == {"projections": [WINDOW + 5]}
+
+
+def test_a_rerun_that_follows_without_a_pause_has_the_tail_of_its_last_volume():
+    series = acquiring(stage := Stage(), range(WINDOW))
+    rerun = stage.rerun("g/b", series, volumes=5)
+    for number in range(1, 5):
+        stage.wait(1)
+        send(stage, series, range(number * WINDOW, (number + 1) * WINDOW))
+    stage.wait(0.3)
+    assert work_off(stage, rerun).state == "complete" and rerun.header.tail_s < 3

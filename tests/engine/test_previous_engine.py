@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 import xxhash
 
+from benchmarks.phantoms import Phantom
 from slicefarm import engine
 from slicefarm.engine.probe import OLDER, PREVIOUS, keeps_bytes
 from slicefarm.model.engines import for_engine

@@ -14,19 +14,19 @@ from tests.coordinator.test_series_endings import cancelled, send, work_off
 
 
 async def recipes_around_a_deletion(rows, is_measured):
-    stage, planned = Stage(), series_settings(10, rows=rows, columns=16, fps=1000, window=WINDOW)
+    stage, planned = Stage(), series_settings(10, rows=rows, columns=16, fps=1000, window=40)
     stage.save(series := stage.accept("g/a", replace(planned, measured_angles=is_measured)), ["flats/0"])
     record_frames(stage.ledger, series.id, series.records)
-    frames = records_of(range(WINDOW))
+    frames = records_of(range(40))
     if is_measured:
-        frames = {slot: replace(it, angle_deg=k * 170 / WINDOW) for k, (slot, it) in enumerate(frames.items())}
+        frames = {slot: replace(it, angle_deg=k * 170 / 40) for k, (slot, it) in enumerate(frames.items())}
     frames["projections/0"] = replace(frames["projections/0"], digest=blank_digest(rows, planned.row_bytes))
     record_frames(stage.ledger, home := inner_id(series.id, Kind.FRAMES, 0), frames)
     stage.farm.frames.reported(SavedFrames(home, frames, {"store": 1.0}))
     rerun = stage.rerun("g/b", series, volumes=1)
     assert work_off(stage, rerun).state == "complete"
     before = rerun.volume(0, None).recipe().settings
-    assert before.skip_projections == (0,) and (before.angles_deg[1] == 170 / WINDOW) == is_measured
+    assert before.skip_projections == (0,) and (before.angles_deg[1] == 170 / 40) == is_measured
     stage.farm.lifecycle.scan_deleted(series)
     stage.settle()
     async with next_term(stage) as term:
@@ -34,7 +34,7 @@ async def recipes_around_a_deletion(rows, is_measured):
         return before, volume.recipe().settings
 
 
-@pytest.mark.parametrize(("rows", "is_measured"), [(2, False), (WINDOW // 16 + 1, True)])
+@pytest.mark.parametrize(("rows", "is_measured"), [(2, False), (3, True)])
 async def test_it_keeps_its_recipe_when_the_original_is_deleted(rows, is_measured):
     before, after = await recipes_around_a_deletion(rows, is_measured)
     assert after == before

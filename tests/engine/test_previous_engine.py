@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 import xxhash
 
-from benchmarks.phantoms import Phantom
 from slicefarm import engine
 from slicefarm.engine.probe import OLDER, PREVIOUS, keeps_bytes
 from slicefarm.model.engines import for_engine
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import ScanSettings
+from tests.engine import test_sectors
 from tests.engine.scans import half_turn, slices_of
 
 JITTER = np.arange(120) ** 2 * 7919 % 101 / 5e4
@@ -81,9 +81,9 @@ def test_the_path_of_narrow_scans_gives_a_wide_one_the_bytes_of_release_0_8(chan
 
 
 def test_a_scan_of_release_0_9_keeps_its_bytes_where_a_pixel_sticks_late():
-    phantom = Phantom(sample="pin", rows=1, photons=20_000)
-    settings, frames = phantom.settings(remove_rings=True), {kind: it.copy() for kind, it in phantom.frames().items()}
+    phantom, frames = test_sectors.small(photons=20_000)
+    settings, frames = phantom.settings(remove_rings=True), {kind: some.copy() for kind, some in frames.items()}
     frames["projections"][..., 100] = frames["projections"][..., 100] * 1.3
-    frames["projections"][-60:, :, 100] = 65535
-    old, new = (slices_of(each, frames).tobytes() for each in (for_engine("fourier-8", settings), settings))
-    assert old != new and xxhash.xxh3_64_hexdigest(old) == "f770b7573f57b879"
+    frames["projections"][-20:, :, 100] = 65535
+    (old,), (new,) = (test_sectors.slices_of(each, frames) for each in (for_engine("fourier-8", settings), settings))
+    assert (old != new).any() and xxhash.xxh3_64_hexdigest(old.tobytes()) == "1596d06a3dfcb3f1"

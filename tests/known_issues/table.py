@@ -61,10 +61,6 @@ OPEN_BUGS = {
     "Some of the operator's links cannot be revoked": [
         Plain("test_operating.py::test_the_link_in_a_redirect_for_the_operator_can_be_revoked"),
     ],
-    "Room can stay taken": [
-        Plain("test_copies.py::test_a_scan_that_was_abandoned_a_day_ago_keeps_no_other_out"),
-        Plain("test_copies.py::test_a_deleted_scan_leaves_two_old_disks_by_itself"),
-    ],
     "The report can mislead": [
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
     ],

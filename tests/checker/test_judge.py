@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from checker.history import Copy, Declared, Exit, Fetch, History, Remains, Repair, Spared
+from checker.history import Audit, Copy, Declared, Exit, Fetch, History, Remains, Repair, Spared
 from checker.judge import CLUSTER_RULES, SCAN_RULES, judge
 from slicefarm.model.api import Absent, Publication
 from tests.checker import group_cases

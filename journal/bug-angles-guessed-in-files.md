@@ -1,0 +1,20 @@
+# Some files' angles and axes were still guessed
+
+The project admitted the first two (A27). Models that tested input files from outside gave the others as leads. All gave wrong slices with status 0, but for the last.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A series' angles moved by up to a quarter of a step | A series has only a start and a step | Beyond rounding, they are sent as measured angles |
+| A first angle that was never written was used | 0 is also a likely first angle | Partly: it is refused if the first frames moved by only one step |
+| One time step came out turned by half a turn | Its own frames cannot show where the stage stood | It gets the angles that it has in the series of all steps, or that series' refusal |
+| A stage that went back and forth gave mirrored volumes | Only turning on was a rival reading | That is one too |
+| `--select` took other images of an ImageJ stack | `order` was ignored | It is followed |
+| Four labelled axes were read in the usual order | Labels counted only for three | One function finds the sides for any number |
+| A series that began after 100,000 degrees was refused | Its start kept all the turns | They are left out, as with measured angles |
+
+**Failed attempts** for the first angle. Refusing every wide first step had refused sound files. Distances between running sums of the rows were too noisy. With 16 bins and a margin of two, 39% of 3,000 made-up cases were caught.
+With 64 bins, it catches 1,091 of the 1,209 in which the wrong view differs by more than the noise. It also refuses 164 of 3,000 sound files with such a first step, which then need `--trust-angles`. So the expected failure stays.
+
+**Cost.** A later time step with one step's plan opens the whole file too. A series with measured angles exports its frames one volume at a time.
+
+**Tests.** The last seven in `tests/sources/test_parts.py`.

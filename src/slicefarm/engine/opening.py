@@ -5,6 +5,7 @@ import numpy as np
 from slicefarm.engine import _native
 from slicefarm.engine.medians import middle
 from slicefarm.engine.verdicts import GOOD, HISTORY, NO_SAMPLE
+from slicefarm.model.engines import AsIn09
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import half_turns
 
@@ -12,11 +13,13 @@ _SMALL_STEP_DEG = 2.1
 _LONGEST_SHARE = 6
 _DARKER, _FLAT_LEVEL, _LEAST_CONTRAST = 2, 0.4, 0.01
 """As in native/judge.c."""
-_INNER, _LEAST_SHOWING, _BOLDER = slice(3, -3), 3, 8
+_INNER, _LEAST_SHOWING, _BOLDER = slice(3, -3), 3, 6
 
 
 def longest_run(settings: ScanSettings) -> int:
     """So many projections in a row may be left out for a jump. None are if the angles jump too."""
+    if isinstance(settings, AsIn09):
+        return 0
     if count := abs(half_turns(settings.angles_deg)):  # Measured angles then give the same answer as their plan.
         step_deg = 180 * count / settings.angles
     else:
@@ -41,9 +44,9 @@ def judge_opening(readings: np.ndarray, longest_run: int) -> np.ndarray:
 
 def _outvoting_flats(lines: np.ndarray, typical: np.void) -> np.ndarray | bool:
     """Marks the lines that show nothing, if the others show a sample that came from nowhere, and is still there."""
-    showing = lines["contrast"] > max(_LEAST_CONTRAST, _BOLDER * typical["contrast"])
+    showing = lines["contrast"] > max(_LEAST_CONTRAST, lines["contrast"][-1]) / 2
     empty = ~showing & (np.abs(lines["level"]) < _FLAT_LEVEL) & (lines["blank"] == GOOD)
-    if 2 * empty.sum() <= len(lines) or not showing[-_LEAST_SHOWING:].all():
+    if 2 * empty.sum() <= len(lines) or not showing[-_LEAST_SHOWING:].all() or np.diff(empty).sum() > 2:
         return False
     shadows, air = lines["means"][showing] - lines["clearest"][showing, None], lines["means"][empty]
     noise, depth = middle(np.ptp(np.diff(air, axis=0), axis=1)).item(), shadows.max(axis=1)

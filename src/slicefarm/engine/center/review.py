@@ -19,13 +19,13 @@ from slicefarm.engine.center.verdict import SURE_WITHIN
 _LEAST_DIRECTIONS, _LEAST_FRAMES, _LEAST_COLUMNS = 12, 48, 64
 _RIM = 0.03
 """Of the width. So near an edge, too little overlaps to go by."""
-_WORSE, _FAR_WORSE = 1.5, 3
+_CLOSER, _WORSE, _FAR_WORSE = 1.2, 1.5, 3
 """So many times as much is left unexplained by a centre that is refuted."""
 _NEARLY_EQUAL = 0.01
 """So much of an overlap's changes may fail to mirror about the axis, beyond the noise."""
 _LEAST_LIKENESS, _PLAIN_ODDS = 0.3, 12
 """A correlation, and a logarithm."""
-_WHITE, _SIGMAS = 1.3, 5
+_WHITE, _SIGMAS, _DETAIL_SIGMAS = 1.3, 5, 3
 _MOST_BINS, _MOST_WAVES, _BROAD_WAVES, _SPARE_HARMONICS = 128, 48, 7, 3
 
 
@@ -73,14 +73,15 @@ def _likelier(changes: np.ndarray, blur: int, center: float, is_doubted: bool) -
         return None
     before, least, after = misfit[best - 1 : best + 2]
     other = float(pairings[best] + (before - after) / (before - 2 * least + after) / 2) / 2
-    bends = changes[..., 4 * blur :] - changes[..., : -4 * blur]
-    left, shown = misfits_and_powers(bends, blur, (pairings[[best]] - 4 * blur).clip(2 * blur, 2 * columns - 11 * blur))
+    slopes = (changes[..., 4 * blur :] - changes[..., : -4 * blur]) * [[[1]], [[-1]]]
+    left, shown = misfits_and_powers(slopes, blur, (pairings[[best]] - 4 * blur).clip(2 * blur, 2 * columns - 11 * blur))
     likeness = (1 - left / shown).item()
     has_details = likeness > _LEAST_LIKENESS and likeness * likeness * samples[best] > 4 * _PLAIN_ODDS
     if own.any() and is_refuted[own].all():
         return Other(other, has_details)
     is_bolder = power[best] / allowed[best] > 2 * (power / allowed)[own].max(initial=1 if is_doubted else 5)
-    return Other(other) if has_details and is_bolder and (is_doubted or not own.any()) else None
+    is_closer = own.any() and (misfit / allowed)[own].min() > _CLOSER * least / allowed[best]
+    return Other(other) if has_details and (is_bolder or is_closer) and (is_doubted or not own.any()) else None
 
 
 def _leaves_noise(views: np.ndarray, pairing: int) -> bool:
@@ -91,7 +92,7 @@ def _leaves_noise(views: np.ndarray, pairing: int) -> bool:
 
 
 @np.errstate(all="ignore")
-def by_harmonics(angles_deg: np.ndarray, lines: np.ndarray, center: float) -> float | None:
+def by_harmonics(angles_deg: np.ndarray, lines: np.ndarray, center: float) -> Other | None:
     """Another centre, if what turns stays in view and plainly turns about that one. Lines are (projection, column).
 
     Take a wave of k radians a column. About the axis, the lines' share of its cosine has only even harmonics of the
@@ -112,9 +113,11 @@ def by_harmonics(angles_deg: np.ndarray, lines: np.ndarray, center: float) -> fl
     own = int(np.abs(centers - center).argmin())
     fits = least < _WHITE * free * noise or _FAR_WORSE * least < misfit[own]
     fits &= 1 < 3 * misfit.argmin() / len(misfit) < 2
-    fits &= fine[own] - fine[misfit.argmin()] > _PLAIN_ODDS * 2 * least / free  # A beam that drifts fakes broad waves.
     best = float(centers[misfit.argmin()])
-    return best if fits and beyond[own] > _SIGMAS * _SIGMAS and abs(best - center) > SURE_WITHIN else None
+    if not (fits and beyond[own] > _SIGMAS * _SIGMAS and abs(best - center) > SURE_WITHIN):
+        return None
+    by_details = (fine[own] - fine[misfit.argmin()]) / (2 * least / free)  # A beam that drifts fakes broad waves.
+    return Other(best, by_details > _DETAIL_SIGMAS * _DETAIL_SIGMAS) if by_details > 0 else None
 
 
 def _swept(lines: np.ndarray) -> tuple[int, np.ndarray, float] | None:

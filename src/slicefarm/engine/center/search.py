@@ -68,12 +68,18 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     """`read_band(kind, frames, rows)` gives (frame, row, column). It is called from several threads at once, with
     ascending frames that need not be consecutive. Refuses a half acquisition whose halves show no overlap."""
     read_band = _reading_exposures_once(read_band)
-    if (count := searched_first(settings)) < settings.angles and (early := _off_middle(settings, read_band, count)):
+    count = searched_first(settings)
+    early, stands = _off_middle(settings, read_band, count) if count < settings.angles else (None, False)
+    if early and stands:
         return early
-    settings, read_band = settings.chosen, reading_chosen(settings, read_band)
-    search, lopsided, rival, is_clear = _search(settings, read_band, FEW_DIRECTIONS)
+    search = _in_whole_scan(settings.chosen, reading_chosen(settings, read_band))
+    return early if early and not search.doubt and abs(early.center - search.center) <= SURE_WITHIN else search
+
+
+def _in_whole_scan(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
+    search, lopsided, rival, is_settled = _search(settings, read_band, FEW_DIRECTIONS)
     if settings.is_full_turn and (lopsided or rival is not None or is_stitched(settings, search.center)):
-        search, lopsided, rival, is_clear = _search(settings, read_band, MANY_DIRECTIONS)
+        search, lopsided, rival, is_settled = _search(settings, read_band, MANY_DIRECTIONS)
     elif rival is not None:  # With air on both sides of the sample, its centre of mass can tell. If not, slices may.
         by_mass, _, rival, _ = _search(settings, read_band, FEW_DIRECTIONS, weigh=True)
         if rival is None and (search.doubt or abs(by_mass.center - search.center) > SURE_WITHIN):
@@ -81,7 +87,7 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
         elif rival is not None and search.by_row and (center := _by_slices(settings, read_band, search)):
             search, rival = found(center, None), search.center
     is_doubted = bool(search.doubt) or rival is not None
-    other = _reviewed(settings, read_band, search, is_doubted) if is_doubted or not is_clear else None
+    other = None if is_settled else _reviewed(settings, read_band, search, is_doubted)
     if other and other.wins:
         reason = f"a closer look gives it, and the boldest details suggest {search.center:.1f}"
         search, rival = found(other.center, reason), None
@@ -107,26 +113,28 @@ def _reading_exposures_once(read_band: ReadBand) -> ReadBand:
     )
 
 
-def _off_middle(settings: ScanSettings, read_band: ReadBand, count: int) -> CenterSearch | None:
-    """If the first projections leave no doubt of an axis that is off the middle. Later skips change nothing."""
+def _off_middle(settings: ScanSettings, read_band: ReadBand, count: int) -> tuple[CenterSearch | None, bool]:
+    """If the first projections leave no doubt of an axis that is off the middle, and whether their review bears it out.
+
+    Later skips change nothing."""
     skips = tuple(number for number in settings.skip_projections if number < count)
     if (
         4 * len(skips) > count
         or not (settings := replace(settings, skip_projections=skips, blank_projections=UNSET)).is_full_turn
     ):
-        return None
+        return None, False
     settings, read_band, count = settings.chosen, reading_chosen(settings, read_band), count - len(skips)
     for directions in (FEW_DIRECTIONS, MANY_DIRECTIONS):
-        search, lopsided, rival, is_clear = _search(settings, read_band, directions, count=count)
+        search, lopsided, rival, _ = _search(settings, read_band, directions, count=count)
         if not (lopsided or rival is not None or is_stitched(settings, search.center)):
             break
     is_off = abs(search.center - (settings.columns - 1) / 2) > CENTRED_WITHIN * settings.columns
     if search.doubt or rival is not None or not (is_off and search.by_row):
-        return None
-    if not is_clear and _reviewed(settings, read_band, search, False, count):
-        return None
+        return None, False
+    if _reviewed(settings, read_band, search, False, count):
+        return search, False
     check_axis(settings, search.center)
-    return search
+    return search, True
 
 
 def _search(
@@ -139,7 +147,7 @@ def _search(
     tame: bool = False,
 ) -> tuple[CenterSearch, int, float | None, bool]:
     """Also gives the side that the sample runs off, as `_lopsidedness` does, a centre that may be right instead, and
-    whether what turns mirrors so clearly that it needs no review.
+    whether a review would be wasted: if what turns in half a turn mirrors clearly, or if many rows show nothing.
 
     With a `count`, it goes by only so many of the first projections.
     """
@@ -222,6 +230,7 @@ def _search(
         rival = None if uncontradicted(rows, turning, slack) else verdict(list(turning.values()), turning).center
         turning = {}
     rows, by_mass = rows and (uncontradicted(rows, turning, slack) or turning), uncontradicted(by_mass, turning, slack)
+    nothing = no_verdict(settings.columns, "no row shows a sample that looks the same from opposite sides")
     if is_weighed := 2 * len(by_mass) > len(rows):
         search = verdict(list(by_mass.values()), by_mass)
         named = any(abs(other - search.center) <= SURE_WITHIN + slack for row in rows.values() for other in row.rivals)
@@ -240,7 +249,7 @@ def _search(
             list((uncontradicted({0: joint}, turning, slack) or turning).values()), rows, gap_deg, settings.columns
         )
     else:
-        search = no_verdict(settings.columns, "no row shows a sample that looks the same from opposite sides")
+        search = nothing
     alike = (own.facing.are_alike(search.center + shifts[row], closely=True) for row, own in seen.items())
     turns_clearly = most_directions == FEW_DIRECTIONS and any(one.correlation > BORNE_OUT for one in turning.values())
     if settings.is_full_turn and search.by_row and not (search.doubt or turns_clearly or any(alike)):
@@ -258,7 +267,8 @@ def _search(
         search, other = tested(search, *_witnesses(search.center, seen, shifts, rows), is_open)
         rival = other if rival is None else rival
     lopsided = _lopsidedness(together.views[choices[-1]][..., together.lit.start : together.lit.stop])
-    return search, lopsided, rival, turns_clearly and rival is None and not any(opaque)
+    is_clear = turns_clearly and rival is None and not (search.doubt or settings.is_full_turn or any(opaque))
+    return search, lopsided, rival, is_clear or (search is nothing and len(seen) > FIRST_BLOCKS)
 
 
 def _witnesses(
@@ -306,10 +316,11 @@ def _reviewed(settings: ScanSettings, read_band: ReadBand, search: CenterSearch,
     lines = _mean((tamed(logarithms) if opposites else logarithms).transpose(1, 0, 2)).astype(np.float64)
     if opposites:
         views = opposites.views(dict(zip(frames, lines, strict=True)))
-        if other := by_all_directions(views, search.center + shift, is_doubted):
-            return other._replace(center=other.center - shift)
-    elif (center := by_harmonics(np.take(angles_deg, frames), lines, search.center + shift)) is not None:
-        return Other(center - shift)
+        other = by_all_directions(views, search.center + shift, is_doubted)
+    else:
+        other = by_harmonics(np.take(angles_deg, frames), lines, search.center + shift)
+    if other:
+        return other._replace(center=other.center - shift)
     return _by_outlines(settings, read_band, search.center, count) if has_opaque_part(logarithms) else None
 
 

@@ -67,18 +67,21 @@ static inline Step step_to(const Reading *line, const History *past) {
     return (Step){total / PARTS, -fall, rise};
 }
 
-/* A beam that drops dims every part, and a sample that slips brightens some. */
+/* A beam that drops dims every part, a sample that slips brightens some, and one that is put in has a graded shadow. */
 static bool is_blocked(const Reading *line, const History *past, Step change) {
     if (past->run) return change.level > past->hidden / 2 && change.most - change.least > BLOCKED / 2;
     const float least = BLOCKED + BLOCKED_PACES * past->pace, steady = BLOCKED / 8 + past->pace;
     if (!(change.most > least && change.least > -2 * steady)) return false;
     bool is_hidden = false, is_open = false;
+    int edges = 0;
     for (int k = 0; k < PARTS; k++) {
+        if (past->last[k] > DARKER) continue;
         const float step = line->means[k] - past->last[k];
-        is_hidden |= k >= RIM && k < PARTS - RIM && past->last[k] < DARKER && step > least;
-        is_open |= past->last[k] < DARKER && step < steady;
+        is_hidden |= k >= RIM && k < PARTS - RIM && step > least;
+        is_open |= step < steady;
+        edges += step >= steady && step < DARKER && step < .8f * change.most;
     }
-    return is_hidden && is_open;
+    return is_hidden && is_open && edges <= 2;
 }
 
 /* The whole line is as even and as bright as a flat. */

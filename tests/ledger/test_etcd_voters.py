@@ -207,3 +207,18 @@ async def test_a_quota_alarm_ends_by_itself(etcd):
         records |= await write_records(ledger, "after", 3)
     await assert_every_member_has(etcd, records | {"churn": bytes(100_000)})
     assert any("over a quota" in etcd.log(member) for member in ALL)
+
+
+@pytest.mark.parametrize("fault", ["none", "blank", "old"])
+async def test_five_members_serve_again_once_two_of_three_that_died_together_are_back(tmp_path, fault):
+    with running_rig(tmp_path, 5) as rig:
+        await rig.serving()
+        rig.copy_disks(0)
+        async with rig.caller() as ledger:
+            records = await write_records(ledger, "k", 3)
+            rig.kill(0, 1, 4)
+            {"none": id, "blank": rig.wipe, "old": rig.put_copies_back}[fault](0)
+            rig.start(0, 1)
+            assert await everything(ledger) == records
+            rig.start(4)
+            await rig.serving()

@@ -131,6 +131,22 @@ def test_of_five_a_disk_that_lacks_its_copy_by_no_fault_leaves_room_for_an_old_o
     assert "d and e, whose disk may be the newest" in plan(stale, stale, third, names="abcde").reason
 
 
+def test_a_voter_may_be_silent_only_if_a_later_write_or_generation_would_show_on_two_other_disks():
+    sound, old = (copy("first", writes, voters="abcde", majority=3) for writes in (5, 2))
+    for bad in (old, BLANK):
+        assert plan(bad, sound, sound, sound, names="abcde") == Found("b", "b", list("abcd"))
+    unsure, following = (msgspec.structs.replace(sound, **doubt) for doubt in ({"majority": 2}, {"followed": ["next"]}))
+    for disks in (
+        [sound] * 3,
+        [unsure] * 4,
+        [sound, sound, sound, following],
+        [sound, sound, sound, vouching("first")],
+        [sound, sound, BLANK, BLANK],
+        [msgspec.structs.replace(sound, is_put_back=True)] * 4,
+    ):
+        assert "e, whose disk may be the newest" in plan(*disks, names="abcde").reason
+
+
 def test_an_old_disk_and_a_member_that_never_got_its_vote_back_do_not_outvote_the_right_disk():
     assert isinstance(plan(BACKUP, BACKUP, copy("right", 9, copy("first", 7, voters="ac"), voters="ac")), Wait)
 

@@ -25,7 +25,7 @@ RESCUED_KEY = "rescued"
 ACCEPTER = ACCEPT_LOSS_FILE + "\0"
 """The ledger stamps the acceptance of a loss as a call by this caller."""
 EXCUSED = "excused\0"
-"""A call by this, followed by a store's name, is the operator's word that a cold start need not wait for that store."""
+"""A call by this, followed by a node's name, says that the ledger need not wait for that node. See `witnesses`."""
 
 ROLLED_BACK = "ledger_rolled_back"
 FOREIGN_MARK = "foreign_mark"
@@ -164,6 +164,8 @@ class DiskReport(msgspec.Struct, frozen=True):
     """The words in its `ACCEPT_LOSS_FILE`, if it has one. They name members whose disks are gone for good."""
     excused: list[str] = []
     """The operator has said that these members need not be waited for, since no other disk was reverted."""
+    majority: int = 2
+    """So many of the `voters`, or more, have the write after this copy's last, if it was acknowledged."""
 
 
 class Seat(msgspec.Struct, frozen=True):

@@ -224,13 +224,14 @@ class Keyspace:
         if TICK not in records or records[TICK].version != revision - 1:
             raise DamagedError("Its revision does not match its count of writes.")
         founding = msgspec.msgpack.decode(values[FOUNDING], type=Founding)
-        is_legacy = founding.lineage.token == LEGACY
+        is_legacy, roster = founding.lineage.token == LEGACY, roster_in(list(records.values()))
         return Contents(
             Rank(founding.generation, revision - records[FOUNDING].mod_revision),
             {key: value for key, value in values.items() if key.startswith((DATA, ALARM))},
             founding.stamps_with(list(records.values())),
-            sorted(set(roster_in(list(records.values())).names.values())),
+            sorted(set(roster.names.values())),
             Lineage(f"{LEGACY}{pages[-1].header.cluster_id:x}") if is_legacy else founding.lineage,
+            roster.least_majority,
         )
 
     async def _read_all(

@@ -59,6 +59,12 @@ class Roster(msgspec.Struct, frozen=True):
     """By seat. One is entered before it gets its vote, and stays until after it has lost it."""
     leaving: frozenset[int] = frozenset()
     """Seats that may be removed at any moment."""
+    voting: frozenset[int] = frozenset()
+    """Seats that are known to have got their votes. Up to 0.9.0, members dropped this."""
+
+    @property
+    def least_majority(self) -> int:
+        return max(2, len(self.voting - self.leaving) // 2 + 1)
 
 
 class Contents(msgspec.Struct, frozen=True):
@@ -69,6 +75,7 @@ class Contents(msgspec.Struct, frozen=True):
     stamps: dict[str, int] = {}
     voters: list[str] = []
     lineage: Lineage = Lineage()
+    majority: int = 2
 
     def next_founding(self, token: str, is_put_back: bool = False) -> Founding:
         if self.rank is None:

@@ -34,7 +34,7 @@ class Membership:
         names = {seat.id: self._owner_of(seat.peer_url) for seat in seats if seat.id == seat_id}
         if not names:
             raise unavailable("The seat has been removed.")
-        await self._write(Roster(roster.names | names, roster.leaving), unchanged)
+        await self._write(Roster(roster.names | names, roster.leaving, _voting(seats)), unchanged)
 
     async def promote(self, seat_id: int) -> None:
         await self._gateway.promote(seat_id)
@@ -44,7 +44,7 @@ class Membership:
         if seat_id not in roster.leaving:
             if not rules.may_remove(seat_id, seats, roster.leaving):
                 raise unavailable("Too few voters would be left.")
-            await self._write(Roster(roster.names, roster.leaving | {seat_id}), unchanged)
+            await self._write(Roster(roster.names, roster.leaving | {seat_id}, _voting(seats)), unchanged)
         await self._gateway.remove(seat_id)
 
     async def finish_removals(self) -> None:
@@ -56,7 +56,7 @@ class Membership:
             if seat.id in roster.leaving:
                 await self._gateway.remove(seat.id)
         names = {seat_id: name for seat_id, name in roster.names.items() if seat_id not in roster.leaving}
-        await self._write(Roster(names), unchanged)
+        await self._write(Roster(names, voting=roster.voting - roster.leaving), unchanged)
         log.info("The voters are now %s.", ", ".join(sorted(names.values())))
 
     def _owner_of(self, peer_url: str) -> str:
@@ -74,3 +74,7 @@ class Membership:
         step = etcd.nest([unchanged], [sealed_put(ROSTER, msgspec.msgpack.encode(roster))])
         if not (await self._keyspace.commit_durably([step])).nested[0].succeeded:
             raise unavailable("Another change of members came first.")
+
+
+def _voting(seats: list[Seat]) -> frozenset[int]:
+    return frozenset(seat.id for seat in seats if seat.votes)

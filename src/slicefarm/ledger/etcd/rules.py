@@ -42,7 +42,7 @@ def plan_founding(
 ) -> Found | Outvoted | Wait:
     """Who starts the next generation, given the disks of the members that have stopped, and their `handicaps`.
 
-    An old disk looks intact, so all voters of the newest copy must be heard. A later write would be on two of their
+    An old disk looks intact, so `_enough_voters` of the newest copy must be heard. A later write is on two of their
     disks, of which at most one is old, blank or damaged. The same holds for a later generation, because only they are
     invited to open it, unless one of them is the bad disk already. An operator can accept a loss only once no disk is
     left to be read.
@@ -62,7 +62,8 @@ def plan_founding(
         return doubt
     voters = disks[source].voters if {*names} >= {*disks[source].voters} > set() else names
     is_restored = _are_restored(voters, disks)
-    needed = voters if _speak_for_all(voters, disks) and not is_restored and 2 * len(disks) > len(names) else names
+    enough = _enough_voters(voters, disks[source], disks)
+    needed = enough if _speak_for_all(enough, disks) and not is_restored and 2 * len(disks) > len(names) else names
     excused = {name for disk in disks.values() for name in disk.excused if not why_indispensable(names, disks)}
     silent = [name for name in needed if name not in disks and name not in excused]
     if 2 * len(disks) <= len(names) or any(all(name not in each for each in accepted) for name in silent):
@@ -85,7 +86,7 @@ def plan_founding(
             f"good, create {ACCEPT_LOSS_FILE!r} in the data_dir of a running ledger node."
         )
     # A voter whose disk cannot be read may be unable to join. It is the bad disk until it has, so others may stand in.
-    is_short = is_loss or {*needed} - {*disks} or any(disks[name].obstacle for name in voters)
+    is_short = is_loss or {*needed, *voters} - {*disks} or any(disks[name].obstacle for name in voters)
     invited = sorted(disks) if is_short else voters
     founder = min(invited, key=lambda name: (bool(disks[name].obstacle), handicaps.get(name, ()), newest_first(name)))
     return Found(founder, source, invited)
@@ -240,6 +241,13 @@ def _are_restored(voters: list[str], disks: Mapping[str, DiskReport]) -> bool:
     return may_be_old(theirs) and not any(disk.watched for disk in theirs.values())
 
 
+def _enough_voters(voters: list[str], newest: DiskReport, disks: Mapping[str, DiskReport]) -> list[str]:
+    """One may be silent if a write takes three. A later generation takes three too, who would have followed it."""
+    heard = [name for name in voters if name in disks]
+    is_spare = len(voters) - len(heard) <= newest.majority - 2 and voters == newest.voters
+    return heard if is_spare and not any(map(_follows_another, disks.values())) else voters
+
+
 def _speak_for_all(voters: list[str], disks: Mapping[str, DiskReport]) -> bool:
     """Whether the voters' disks are proof enough, so that no other member need be heard.
 
@@ -250,8 +258,12 @@ def _speak_for_all(voters: list[str], disks: Mapping[str, DiskReport]) -> bool:
     copies = _copies(voters, disks)
     bad = [disk for name in voters if (disk := disks.get(name)) and disk.rank is None and not disk.obstacle]
     if len(bad) == 1 and len(copies) == len(voters) - 1 >= 2:
-        return not any(disk.followed or disk.is_put_back for disk in copies + bad)
+        return not any(_follows_another(disk) or disk.is_put_back for disk in copies + bad)
     return len(copies) == len(voters) or (len(voters) == 2 and any(disk.watched for disk in copies))
+
+
+def _follows_another(disk: DiskReport) -> bool:
+    return any(token != disk.lineage.token for token in disk.followed)
 
 
 def _is_unused(disk: DiskReport) -> bool:
@@ -262,11 +274,14 @@ def _is_unused(disk: DiskReport) -> bool:
 def quorum_is_gone(seats: list[Seat], owners: Mapping[str, str], peers: Mapping[str, Status]) -> bool:
     """Whether so many voters have left for good that no majority can form. Silence proves nothing.
 
+    But a new cluster can do without one silent voter of four or more, so the old one does not wait for it.
     `owners` maps peer URLs to names. `seats` must have been read before `peers`.
     """
     voters = [seat for seat in seats if seat.votes]
     left = [seat for seat in voters if (peer := peers.get(owners.get(seat.peer_url, ""))) and peer.seat_id != seat.id]
-    return bool(left) and 2 * len(left) >= len(voters)
+    heard = {*peers, *(name for peer in peers.values() for name in peer.hears)}
+    silent = sum(owners.get(seat.peer_url) not in heard for seat in voters)
+    return bool(left) and 2 * (len(left) + (silent == 1 and len(voters) > 3)) >= len(voters)
 
 
 def all_voters_know(seat: Seat, seats: list[Seat], owners: Mapping[str, str], peers: Mapping[str, Status]) -> bool:

@@ -50,7 +50,9 @@ async def salvage(disk: Disk, spawner: Spawner) -> DiskReport:
     except (Problem, OSError, _NoStartError) as error:
         log.error("Cannot read this member's copy of the ledger for now: %s", error)
         return DiskReport(obstacle=str(error), unopenable=isinstance(error, _NoStartError))
-    return DiskReport(contents.rank, len(contents.records), contents.voters, contents.lineage, followed)
+    return DiskReport(
+        contents.rank, len(contents.records), contents.voters, contents.lineage, followed, majority=contents.majority
+    )
 
 
 async def _extract(disk: Disk, spawner: Spawner) -> None:

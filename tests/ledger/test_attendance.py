@@ -8,13 +8,14 @@ import pytest
 
 from slicefarm.ledger.lineage import Lineage
 from slicefarm.ledger.marks import Mark
-from slicefarm.ledger.protocol import Admitted, Applied, Request, Txn
+from slicefarm.ledger.protocol import EXCUSED, Admitted, Applied, Request, Txn
 from slicefarm.ledger.vetting import Vetter
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import HEADERS_PREFIX, LEADER_KEY
 
 SEEDS = range(150)
+EXCUSED_AFTER_S = 7
 
 
 class LedgerDisk:
@@ -80,6 +81,12 @@ class Cluster:
                         mark.stamp, mark.token = reply.stamp, reply.token
         return served
 
+    async def serve_only(self, names):
+        """The operator's word on all others."""
+        for name in self.marks.keys() - {*names}:
+            await self.vetter.apply(Request(caller=EXCUSED + name, floor=0, round=0, txn=Txn()))
+        return names
+
     async def live(self):
         """Runs that any nodes miss, some of them cut short or ended by a power cut before a stamp is saved."""
         for _ in range(self.rng.randint(0, 5)):
@@ -112,10 +119,12 @@ async def test_one_node_that_is_down_or_on_an_old_or_empty_disk_keeps_nobody_out
         old = copy.copy(cluster.marks[victim := cluster.some()[0]])
         await cluster.live()
         await cluster.settle()
+        running = [name for name in cluster.marks if name != victim or fault != "down"]
+        if fault == "down":
+            assert await cluster.run(running, EXCUSED_AFTER_S) == {*running}, seed
         if cluster.rng.random() < 0.5:
             cluster.restart_ledger()
         cluster.marks[victim] = old if fault == "old" else Mark()
-        running = [name for name in cluster.marks if name != victim or fault != "down"]
         assert await cluster.run(running) == {*running}, seed
 
 
@@ -130,7 +139,7 @@ async def test_the_ledger_of_a_trial_that_changed_a_scan_serves_no_real_one(node
             cluster.marks = {name + "-trial" * (nodes == "renamed"): Mark() for name in real_marks}
         cluster.restart_ledger()
         coordinator = next(iter(cluster.marks))
-        assert coordinator in await cluster.run(sorted({coordinator, *cluster.some()}))
+        assert coordinator in await cluster.run(await cluster.serve_only(sorted({coordinator, *cluster.some()})))
         await cluster.live()
 
         cluster.marks = real_marks
@@ -191,13 +200,13 @@ async def test_nodes_that_start_first_and_change_no_scan_may_be_lost(fate, is_re
         cluster = await lived(seed)
         await cluster.settle()
         cluster.restart_ledger()
-        first = cluster.some()
+        first = await cluster.serve_only(cluster.some())
         assert await cluster.run(first, changes=False)
         cluster.marks |= {name: Mark() for name in first}
         if is_restarted:
             cluster.restart_ledger()
         running = [name for name in cluster.marks if name not in first or fate == "empty"]
-        assert await cluster.run(running) == {*running}, seed
+        assert await cluster.run(await cluster.serve_only(running)) == {*running}, seed
 
 
 async def test_a_trial_of_an_earlier_release_is_known_without_notes():
@@ -215,8 +224,9 @@ async def test_if_a_lone_coordinator_changed_scans_and_is_gone_the_others_are_se
     await cluster.settle()
     alone, *others = cluster.marks
     cluster.restart_ledger()
-    assert await cluster.run([alone])
+    assert await cluster.run(await cluster.serve_only([alone]))
     cluster.restart_ledger()
+    await cluster.serve_only(others)
     assert not await cluster.run(others)  # This is the twin of a trial with a coordinator alone.
     cluster.marks |= {name: Mark() for name in others}
     assert await cluster.run(others) == {*others}
@@ -239,6 +249,32 @@ async def test_a_restart_waits_neither_for_one_store_nor_for_two_if_a_node_has_r
     for seed in SEEDS:
         cluster = await lived(seed, stores=4)
         await cluster.settle()
-        cluster.restart_ledger()
         running = list(cluster.marks)[:-down]
+        await cluster.run(running, EXCUSED_AFTER_S)
+        cluster.restart_ledger()
         assert await cluster.run(running, fresh=running[survivors:]) == {*running}, seed
+
+
+@pytest.mark.parametrize("was_cut_off", [False, True])
+async def test_a_snapshot_serves_nobody_while_the_nodes_that_know_better_are_down(was_cut_off):
+    cluster = await lived(0, stores=4)
+    await cluster.settle()
+    snapshot, later = copy.deepcopy(cluster.disk), ["coordinator-0", "store-0", *["store-1"] * was_cut_off]
+    assert await cluster.run(later) == {*later}
+    cluster.disk, others = snapshot, [name for name in cluster.marks if name not in later]
+    cluster.restart_ledger()
+    assert not await cluster.run(others, fresh=others[was_cut_off:])
+
+
+async def test_whoever_was_away_at_a_snapshot_it_serves_nobody_without_a_node_that_was_served_after_it():
+    for seed in SEEDS:
+        cluster = await lived(seed)
+        await cluster.settle()
+        for _ in range(cluster.rng.randint(0, 3)):
+            await cluster.run(cluster.some(), cluster.rng.choice([1, 3, 15]))
+        snapshot, later = copy.deepcopy(cluster.disk), set()
+        while not later:
+            later = await cluster.run(cluster.some(), cluster.rng.choice([1, 3, 15]))
+        cluster.disk = snapshot
+        cluster.restart_ledger()
+        assert not await cluster.run([name for name in cluster.marks if name not in later]), seed

@@ -204,11 +204,11 @@ async def test_a_caller_that_only_read_a_lost_write_raises_the_alarm(rig):
         await assert_refused(reader)
 
 
-async def assert_waits_for_b(rig):
-    """Well beyond the time after which a ledger on its own disks does without a node."""
+async def assert_waits_for_b(rig, why="copied or changed from outside"):
+    """Beyond the seconds for which a ledger waits even for nodes that are excused."""
     async with rig.caller("coordinator") as coordinator, rig.caller("a") as a, asyncio.timeout(TIMEOUT_S):
         words = ""
-        while not (words.endswith("Not yet heard: b.") and "copied or changed from outside" in words):
+        while not (words.endswith("Not yet heard: b.") and why in words):
             refusals = await asyncio.gather(a.transact(), coordinator.transact(), return_exceptions=True)
             assert all(isinstance(each, Problem) for each in refusals)
             words = refusals[0].detail
@@ -274,6 +274,14 @@ async def assert_served_without_b(rig, records):
         assert await asyncio.gather(everything(coordinator), everything(a)) == [records] * 2
 
 
+async def run_without_b(rig):
+    """For long enough that it is excused."""
+    async with rig.caller("coordinator") as coordinator, rig.caller("a") as a:
+        for _ in range(8):
+            await asyncio.gather(eventually(coordinator.transact), eventually(a.transact))
+            await asyncio.sleep(1)
+
+
 @pytest.mark.parametrize("ending", ["all are heard", "b is replaced", "the loss is accepted"])
 async def test_a_ledger_that_was_put_back_waits_for_everybody_only_once(rig, ending):
     def move_to_new_disks(*members):
@@ -295,6 +303,7 @@ async def test_a_ledger_that_was_put_back_waits_for_everybody_only_once(rig, end
         async with rig.caller("coordinator") as coordinator, rig.caller("a") as a, rig.caller("c") as c:
             await asyncio.gather(*(eventually(node.transact) for node in (coordinator, a, c)))
     await assert_served_without_b(rig, records)
+    await run_without_b(rig)
     await restart(rig)
     await assert_served_without_b(rig, records)
 
@@ -303,6 +312,7 @@ async def test_one_etcd_disk_that_was_put_back_makes_nobody_wait_for_a_node_that
     async with nodes_of(etcd) as (_, _, writer):
         etcd.copy_disks(0)
         records = await write_records(writer, "kept", 1)
+    await run_without_b(etcd)
     await restart(etcd, lambda *_: etcd.put_copies_back(0))
     await assert_served_without_b(etcd, records)
 
@@ -379,13 +389,13 @@ async def test_a_snapshot_from_before_a_restart_never_serves_the_writer_that_it_
 
     with running_rig(tmp_path, 1) as rig:
         async with nodes_of(rig) as (_, _, writer):
-            kept = await write_records(writer, "kept", 1)
+            await write_records(writer, "kept", 1)
         marks = marks_of(rig)
         await restart(rig, take_snapshot)
         async with nodes_of(rig) as (_, _, writer):
             await write_records(writer, "lost", 1)
         await restart(rig, go_back)
-        await assert_served_without_b(rig, kept)
+        await assert_waits_for_b(rig, "serve-without")
         async with rig.caller("b") as writer:
             await assert_stranger(writer)
 
@@ -403,6 +413,8 @@ async def test_a_snapshot_from_within_a_run_stops_everyone_when_the_writer_retur
             rig.copy_disks(0)
             await write_records(writer, "lost", 1)
         await restart(rig, go_back)
+        await assert_waits_for_b(rig, "serve-without")
+        await serve_without(rig.config, ["b"])
         await assert_served_without_b(rig, kept)
         await write_as(rig, 20, "a")
         await restart(rig)
@@ -440,5 +452,23 @@ async def test_a_cold_start_without_two_stores_waits_for_the_operator_s_word(rig
     async with rig.caller("coordinator") as coordinator, asyncio.timeout(TIMEOUT_S):
         while "serve-without`. Not yet heard: a, b." not in await refusal():
             pass
-        await serve_without(rig.config, ["b"])
+        await serve_without(rig.config, ["a", "b"])
         assert await everything(coordinator) == records
+
+
+async def test_the_operator_s_word_on_a_member_holds_for_the_nodes_on_its_host(etcd):
+    async with nodes_of(etcd) as (_, _, writer):
+        records = await write_records(writer, "kept", 1)
+    etcd.kill(*etcd.members)
+    etcd.start(0, 1)
+    await serve_without(etcd.config, ["ledger-2"])
+    await assert_served_without_b(etcd, records)
+
+
+async def test_a_write_to_a_lone_ledger_is_in_the_saved_mark_before_it_is_acknowledged(tmp_path, monkeypatch):
+    for patience in ("_SAVE_EVERY_S", "_DISK_HANGS_AFTER_S"):
+        monkeypatch.setattr(f"slicefarm.ledger.marks.{patience}", 3600, raising=False)
+    with running_rig(tmp_path, 1) as rig:
+        async with nodes_of(rig) as (_, a, _):
+            await write_records(a, "k", 2)
+            assert read_file(tmp_path / "a" / MARK_FILE, dict[str, Mark])["a"].stamp == a.last_call[1]

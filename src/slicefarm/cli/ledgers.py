@@ -41,7 +41,8 @@ async def rebuild(client: "AsyncClient", as_json: Json = False) -> None:
 
 
 def serve_without(
-    config: ConfigFile, names: Annotated[list[str], typer.Argument(metavar="NODE...", help="Ledger members or stores.")]
+    config: ConfigFile,
+    names: Annotated[list[str], typer.Argument(metavar="NODE...", help="Ledger members, stores or coordinators.")],
 ) -> None:
     """After a power cut, let the ledger serve without a node that has not come back. Tokens keep working.
 
@@ -50,6 +51,6 @@ def serve_without(
     from slicefarm.ledger import backups
 
     cluster = load_config(config)
-    nodes: list[Node] = [*cluster.ledgers, *cluster.stores]
+    nodes: list[Node] = [*cluster.ledgers, *cluster.stores, *cluster.coordinators]
     run_loop(backups.serve_without(cluster, [node_named(nodes, name).name for name in names]))
     typer.echo(f"The ledger no longer waits for {' or '.join(names)}, which can rejoin at any time.")

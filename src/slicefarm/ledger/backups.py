@@ -43,7 +43,7 @@ async def back_up(config: ClusterConfig, folder: Path) -> None:
 
 
 async def serve_without(config: ClusterConfig, names: list[str]) -> None:
-    """Members or stores. It waits for the other members to start and read their disks."""
+    """Members, stores or coordinators. It waits for the other members to start and read their disks."""
     give_up_at = time.monotonic() + _STARTING_S
     others = [member for member in config.ledgers if member.name not in names]
     members = [member.name for member in config.ledgers if member.name in names]
@@ -61,8 +61,8 @@ async def serve_without(config: ClusterConfig, names: list[str]) -> None:
     async with node_session(config) as session:
         if members:
             await ask(WITHOUT_PATH, members)
-        for store in sorted({*names} - {*members}):
-            await ask("/txn", Request(caller=EXCUSED + store, floor=0, round=0, txn=Txn()))
+        for name in sorted({*names} - {*members}):
+            await ask("/txn", Request(caller=EXCUSED + name, floor=0, round=0, txn=Txn()))
 
 
 async def _ask_any(

@@ -34,6 +34,7 @@ from slicefarm.model.blocks import Entries
 from slicefarm.model.config import ClusterConfig, Node, Placement
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.moments import LedgerMoment
+from slicefarm.model.records import LEADER_KEY
 from slicefarm.net.calls import node_session
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
@@ -266,6 +267,8 @@ class Ledger:
                 mark.seen = max(mark.seen, reply.seen)
                 self._note_standing(is_stranger=False)
                 self._served_at = time.monotonic()
+                if len(self._urls) == 1 and (txn.add or txn.delete_prefixes or txn.put.keys() - {LEADER_KEY}):
+                    await self._mark_file.keep(reply.stamp)  # No other disk could show that the ledger has lost it.
                 return reply
             if isinstance(reply, Admitted):
                 failure = f"This node's disk is slow to save its {MARK_FILE!r}."

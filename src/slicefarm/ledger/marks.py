@@ -18,6 +18,7 @@ from slicefarm.net.loops import Bell, wait_until_set
 log = logging.getLogger(__name__)
 
 _SAVE_EVERY_S = 1.0
+_DISK_HANGS_AFTER_S = 0.5
 _MARK_BYTES = 64
 ATTENDED_FILE = "ledger-runs"
 """It lies beside the mark, and stays when an operator deletes that."""
@@ -41,7 +42,8 @@ class MarkFile:
         self._path, self._caller = path, caller
         self.mark = self._read()
         self._offered = self.mark.admitted
-        self._is_closed = False
+        self._is_closed = self._is_stuck = False
+        self._saved_stamp = self.mark.stamp
         self._is_urgent, self._saved = asyncio.Event(), Bell()
         self.attended: dict[str, int] = {}
         """By generation, the stamp of the first call that was served to a node on this disk."""
@@ -69,6 +71,16 @@ class MarkFile:
             self._is_urgent.set()
             await self._saved.wait()
 
+    async def keep(self, stamp: int) -> None:
+        """Returns once the mark is on the disk that far, unless the disk refuses it or hangs."""
+        try:
+            async with asyncio.timeout(_DISK_HANGS_AFTER_S):
+                while self._saved_stamp < stamp and not self._is_stuck:
+                    self._is_urgent.set()
+                    await self._saved.wait()
+        except TimeoutError:
+            self._is_stuck = True
+
     def close(self) -> None:
         self._is_closed = True
         self._is_urgent.set()
@@ -84,7 +96,7 @@ class MarkFile:
                 if mark != saved:
                     await asyncio.to_thread(self._write, mark)
                     saved = mark
-            self.mark.admitted = mark.admitted
+            self.mark.admitted, self._saved_stamp, self._is_stuck = mark.admitted, mark.stamp, False
             self._saved.ring()
             if len(self.attended) > self._saved_runs:
                 with complaints.noting(f"Cannot save {(runs := self._path.with_name(ATTENDED_FILE))}", OSError):

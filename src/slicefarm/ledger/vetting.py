@@ -9,11 +9,13 @@ A ledger that holds the mark may have gone on elsewhere since. So it admits a no
 Only marks show that a ledger has gone backwards, so a new generation looks at those of all running nodes first.
 One whose disks were put back from a copy waits for those that are down too.
 
-A snapshot leaves no trace, and nodes that have just started may have been down ever since it was taken. Every frame and
-slice needs stores on two machines. So after a *cold start*, which no node has run through, it waits for all but one.
+A snapshot leaves no trace, so every new generation waits for its `witnesses`. They may have shared the snapshot. But
+every frame and slice needs stores on two machines, so after a *cold start*, which no node has run through, it also
+waits for all of those but one.
 """
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -21,12 +23,23 @@ from typing import Protocol
 
 import msgspec
 
-from slicefarm.ledger import attendance
+from slicefarm.ledger import attendance, witnesses
 from slicefarm.ledger.attendance import Stamps
 from slicefarm.ledger.lineage import BEYOND_ALL_STAMPS, Ancestor, Lineage
-from slicefarm.ledger.protocol import ACCEPTER, EXCUSED, Admitted, Reply, Request, Txn, foreign_mark, unproven_history
+from slicefarm.ledger.protocol import (
+    ACCEPTER,
+    EXCUSED,
+    Admitted,
+    Applied,
+    Reply,
+    Request,
+    Txn,
+    foreign_mark,
+    unproven_history,
+)
+from slicefarm.ledger.witnesses import Witnesses
 from slicefarm.model.config import ClusterConfig, Node
-from slicefarm.model.errors import unavailable
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.complaints import Complaints
 
 _REMEMBERED_S = 8.0
@@ -66,6 +79,7 @@ class _Generation(msgspec.Struct):
     noted: set[tuple[str, bool]] = set()
     """No more notes are due for a request with such a `token` and `is_store`."""
     has_changed: bool = False
+    witnesses: Witnesses = msgspec.field(default_factory=Witnesses)
 
 
 class Vetter:
@@ -97,17 +111,43 @@ class Vetter:
         if self._generation.token != lineage.token:
             self._generation = _Generation(lineage.token, self._clock())
         generation = self._generation
-        if request.is_node or request.caller in self._machines:
-            if request.token != lineage.token:  # Otherwise it has been through all this, perhaps at another member.
-                if request.admitted != lineage.token:
-                    return await self._admit(request, lineage, generation)
-                await self._await_the_others(request, lineage, generation)
-                await self._take_notes(request, lineage, generation)
-            generation.is_open = True
-            if not generation.has_changed and (note := attendance.note_before(request.txn, lineage.token)):
-                await self._note(note, lineage)
-                generation.has_changed = True
-        return await self._apply_in(lineage, request)
+        if not (request.is_node or request.caller in self._machines):
+            return await self._apply_in(lineage, request)
+        if request.token != lineage.token:  # Otherwise it has been through all this, perhaps at another member.
+            if request.admitted != lineage.token:
+                return await self._admit(request, lineage, generation)
+            await self._await_the_others(request, lineage, generation)
+        generation.is_open = True
+        return await self._serve(request, lineage, generation)
+
+    async def _serve(self, request: Request, lineage: Lineage, generation: _Generation) -> Reply:
+        if not generation.witnesses.is_surely_one(request.caller, now := self._clock()):
+            await self._make_a_witness(request.caller, lineage, generation)
+        if request.token != lineage.token:
+            await self._take_notes(request, lineage, generation)
+        if not generation.has_changed and (note := attendance.note_before(request.txn, lineage.token)):
+            await self._note(note, lineage)
+            generation.has_changed = True
+        reply = await self._apply_in(lineage, request)
+        if isinstance(reply, Applied):
+            generation.witnesses.served(request.caller, now, max(reply.stamp, reply.seen))
+            if generation.witnesses.begins_round(self._clock()):
+                with contextlib.suppress(Problem):  # The next round tries again.
+                    notes = generation.witnesses.excuses_due(self._machines, await self._back_end.stamps())
+                    await asyncio.gather(*(self._note(note, lineage) for note in notes))
+        return reply
+
+    async def _make_a_witness(self, caller: str, lineage: Lineage, generation: _Generation) -> None:
+        if note := witnesses.note_of_return(caller, stamps := await self._back_end.stamps()):
+            await self._note(note, lineage)
+            stamps = await self._back_end.stamps()
+        # A witness that cannot be admitted has lost its mark, and may be waiting for this very node.
+        doubted = {name for name, it in generation.applicants.items() if self._clock() - it.asked < _REMEMBERED_S}
+        if awaited := {*generation.witnesses.awaited_for(caller, self._machines, stamps)} - doubted:
+            raise unavailable(
+                f"{caller} has been away, and the ledger waits for one of the nodes that it served meanwhile. "
+                + _start_or_excuse(awaited)
+            )
 
     async def _apply_in(self, lineage: Lineage, request: Request) -> Reply:
         if self._back_end.lineage().token != lineage.token:
@@ -162,35 +202,38 @@ class Vetter:
                 + unheard
             )
         if self._is_unproven([each for each in lineage.ancestors if each.is_put_back], stamps):
+            remedy = self._blame_stranger(missing) or (
+                "Start every store and coordinator. If one is gone for good, start it on an empty data_dir, or take it "
+                "out of the configuration and restart the ledger. "
+            )
             refusal = unavailable(
                 "The ledger's files were copied or changed from outside, as by a restore or `chown -R`, and only "
-                f"the nodes' marks can show that it lacks no write. {self._remedy(missing)} {unheard}"
+                f"the nodes' marks can show that it lacks no write. {remedy}{unheard}"
             )
             self._complaints.add("Serving no node", refusal)
             raise refusal
-        if generation.is_cold and self._is_unproven(lineage.ancestors, stamps):
-            self._require_most_stores(missing, stamps, lineage.ancestors[-1].last_stamp)
+        if self._is_unproven(lineage.ancestors, stamps):
+            awaited = {name for name in missing if witnesses.is_witness(name, stamps)}
+            started_at = lineage.ancestors[-1].last_stamp
+            stores = {name for name in missing if name in self._stores and stamps.get(EXCUSED + name, 0) <= started_at}
+            if generation.is_cold and self._config.membership.machines(stores) > 1:
+                awaited |= stores
+            if awaited:
+                refusal = unavailable(
+                    "The ledger has restarted, and only the nodes' marks can show that it lacks no write. "
+                    + self._blame_stranger(sorted(awaited))
+                    + _start_or_excuse(awaited)
+                )
+                self._complaints.add("Serving no node", refusal)
+                raise refusal
 
-    def _require_most_stores(self, missing: list[str], stamps: Stamps, started_at: int) -> None:
-        awaited = [name for name in missing if name in self._stores and stamps.get(EXCUSED + name, 0) <= started_at]
-        if self._config.membership.machines(awaited) > 1:
-            refusal = unavailable(
-                "The whole cluster has restarted, and stores that are down may know of writes that the ledger lacks. "
-                f"Start them, or run `slicefarm serve-without`. Not yet heard: {', '.join(awaited)}."
-            )
-            self._complaints.add("Serving no node", refusal)
-            raise refusal
-
-    def _remedy(self, missing: list[str]) -> str:
+    def _blame_stranger(self, missing: list[str]) -> str:
         if strangers := [name for name in missing if name in self._strangers]:
             return (
-                f"That of {strangers[0]} is from a history which it lacks. Unless that node is on a wrong disk, put "
-                "the newest ledger disks back."
+                f"That of {strangers[0]} is from a history which it lacks. Unless that node is on a wrong disk, "
+                "put the newest ledger disks back. "
             )
-        return (
-            "Start every store and coordinator. If one is gone for good, start it on an empty data_dir, or take it out "
-            "of the configuration and restart the ledger."
-        )
+        return ""
 
     def _is_unproven(self, doubted: Sequence[Ancestor], stamps: Stamps) -> bool:
         """Since the last of these, no node has been served and no loss accepted. That outlasts restarts."""
@@ -207,6 +250,10 @@ def machine_of(config: ClusterConfig, node: Node) -> str | None:
     if len({each.host for each in config.nodes}) == 1:
         return node.name
     return {store.host: config.membership.machine_of(name) for name, store in config.membership.items()}.get(node.host)
+
+
+def _start_or_excuse(names: Iterable[str]) -> str:
+    return f"Start those that are down, or run `slicefarm serve-without`. Not yet heard: {', '.join(sorted(names))}."
 
 
 def _last(stamps: Stamps, callers: Iterable[str]) -> int:

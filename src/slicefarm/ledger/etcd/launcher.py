@@ -35,6 +35,7 @@ from slicefarm.ledger.etcd.process import Child, Spawner, peer_url
 from slicefarm.ledger.etcd.salvage import salvage
 from slicefarm.ledger.lineage import VOUCHING, Copy, Lineage
 from slicefarm.ledger.protocol import DiskReport, Reply, Request, Seat, Status, loss_record
+from slicefarm.ledger.witnesses import excuses_between_generations
 from slicefarm.model.config import ClusterConfig, LedgerNode
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import node_session
@@ -213,9 +214,8 @@ class Launcher:
                 with self._counting_failure():
                     await self._adopt(await peers.salvaged(source), disks[source], report)
             case rules.Found(invited=invited):
-                is_loss = any(disk.written_off is not None for disk in disks.values())
                 with self._counting_failure():
-                    await self._found(peers, report, set(invited) - {name}, is_loss, rules.may_be_old(disks))
+                    await self._found(peers, report, set(invited) - {name}, disks)
 
     @contextlib.contextmanager
     def _counting_failure(self) -> Iterator[None]:
@@ -275,23 +275,26 @@ class Launcher:
                 extra={"event": "ledger_set_aside"},
             )
 
-    async def _found(
-        self, peers: Peers, report: DiskReport, followers: set[str], is_loss: bool, may_be_old: bool
-    ) -> None:
+    async def _found(self, peers: Peers, report: DiskReport, followers: set[str], disks: dict[str, DiskReport]) -> None:
         if not rules.may_clear(report, report):
             await self._set_aside(report)
         await self._note_following(cluster := secrets.token_hex(8))
         self._cluster, self._report = cluster, None
         contents = await self._disk.salvaged() if report.rank else Contents()
-        if is_loss:
+        if any(disk.written_off is not None for disk in disks.values()):
             contents.records[LOSS] = loss_record()
+        # The operator's word on a member holds for its whole machine.
+        members, excused = self._config.membership, {name for disk in disks.values() for name in disk.excused}
+        hosts = {member.host for member in members.ledgers if member.name in excused}
+        beside = [node.name for node in (*members.coordinators, *members.values()) if node.host in hosts]
+        contents.stamps.update(excuses_between_generations(beside, contents.stamps))
         self._explain("Starting etcd.")
         log.info("Founding an etcd cluster from this disk: %d keys, %s.", len(contents.records), contents.rank)
         await self._start_afresh(contents)
         async with self._spawner.member(self._cluster, {self._node.name: peer_url(self._node)}) as child:
             incarnation = self._new_incarnation(self._cluster, child, peers, [])
             self._seat, self._incarnation = await incarnation.load(contents), incarnation
-            await incarnation.run_as_founder(contents, followers, may_be_old)
+            await incarnation.run_as_founder(contents, followers, rules.may_be_old(disks))
 
     async def _join(self, peers: Peers, sponsor: str, status: Status, own: DiskReport | None) -> None:
         assert status.cluster

@@ -1,14 +1,20 @@
 """Changing the secret by the manual's steps, on real processes with TLS and etcd."""
 
+import asyncio
 import contextlib
 import json
 import shutil
+from pathlib import Path
 
 import msgspec
 import pytest
 
+from slicefarm.coordinator.forwarding import STANDBY_PATH
 from slicefarm.model.config import load_config
+from slicefarm.model.credentials import Credentials, fingerprint
 from slicefarm.model.errors import Problem
+from slicefarm.net.calls import node_session
+from slicefarm.net.rpc import RpcConnection
 from tests.system.commands import slicefarm, succeeds
 from tests.system.farm import Farm, scan_path
 from tests.system.rolling import TIERS, beamline, restart
@@ -31,6 +37,36 @@ def links_to(farm, scan):
     """One at a store, and one for viewers."""
     to_a_slice = farm.ask("GET", f"{scan_path(scan.name)}/slices/0", allow_redirects=False).headers["Location"]
     return [to_a_slice, farm.ask("POST", f"{scan_path(scan.name)}/links").json()["zarr"] + "/.zattrs"]
+
+
+async def link_for_a_false_standby(old_config, scan):
+    """It has the old secret, and names the new one's key."""
+    asked = (
+        "GET",
+        f"{scan_path(scan.name)}/slices/0".encode(),
+        b"",
+        (None, fingerprint(Credentials(NEW).links.text)),
+        b"",
+    )
+    async with node_session(old_config) as session, asyncio.timeout(60):
+        while True:
+            async with contextlib.aclosing(
+                RpcConnection(session, old_config.coordinators[0].url + STANDBY_PATH)
+            ) as rpc:
+                with contextlib.suppress(Problem):
+                    return (await rpc.call("", asked, list, 10))[1]["Location"]
+
+
+def test_a_standby_with_the_old_secret_gets_no_link_of_the_new_one(start_farm):
+    (farm := start_farm(workers=1, stores=2, coordinators=1)).run(scan := random_scan())
+    old_config = load_config(farm.file.with_name("config.toml"))
+    argv = farm.nodes["coordinator-0"]["argv"]
+    file = Path(argv[argv.index("--config") + 1])
+    file.write_text(f'next_secret = "{NEW}"\n{file.read_text()}')
+    farm.kill("coordinator-0")
+    farm.restart("coordinator-0")
+    *_, link, signature = asyncio.run(link_for_a_false_standby(old_config, scan)).split("/")
+    assert signature == Credentials(old_config.secret).links.sign(link)
 
 
 @pytest.mark.timeout(900)

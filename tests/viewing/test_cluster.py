@@ -12,6 +12,7 @@ import dask.array
 import numpy as np
 import psutil
 import pytest
+import tensorstore
 import zarr
 from msgspec.structs import replace
 from numcodecs import blosc
@@ -43,9 +44,16 @@ def test_the_commands_link_opens_in_zarr_and_dask_and_is_valid_ome_zarr(farm, vo
 
 @pytest.mark.filterwarnings("ignore")
 def test_a_link_opens_in_naparis_reader(farm, volume):
-    reader, url = pytest.importorskip("napari_ome_zarr._reader").napari_get_reader, link(farm, volume.name)
-    ((levels, _, kind),) = reader(url)(url)
+    from napari_ome_zarr._reader import napari_get_reader
+
+    url = link(farm, volume.name)
+    ((levels, _, kind),) = napari_get_reader(url)(url)
     assert kind == "image" and len(levels) == 3 and np.array_equal(levels[0][50], volume.reference[50])
+
+
+def test_a_link_opens_in_tensorstore_which_follows_no_redirect(farm, volume):
+    array = tensorstore.open({"driver": "zarr", "kvstore": f"{link(farm, volume.name)}/0/"}, read=True).result()
+    assert np.array_equal(array.read().result(), volume.reference)
 
 
 def test_regions_are_cut_binned_and_made_grey_as_asked(farm, volume):

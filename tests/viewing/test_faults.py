@@ -19,13 +19,14 @@ from slicefarm.blobs.strips import npy_header
 from slicefarm.client.endpoints import Endpoints
 from slicefarm.client.retries import Retrier
 from slicefarm.coordinator.api import looking
-from slicefarm.model.config import Node
-from slicefarm.model.credentials import LinkKey
-from slicefarm.model.looking import Box, Look
+from slicefarm.model.config import Node, load_config
+from slicefarm.model.credentials import Credentials, LinkKey
+from slicefarm.model.looking import Box, Look, Shared
 from slicefarm.net.accepting import accepting
 from slicefarm.net.front import Front
 from slicefarm.net.pool import Pool
 from slicefarm.store.viewing.service import ViewService
+from tests.system.commands import succeeds
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.viewing.reading import answer, link
@@ -51,6 +52,35 @@ def test_each_of_the_operators_links_is_listed_and_can_be_revoked_alone(farm, cl
     assert [answer(url).status_code for url in urls] == [401, 401, 401, 200]
     as_a_token = {"Authorization": f"Bearer {other.split('/')[-2]}"}
     assert farm.ask("GET", scan_path(scan.name), headers=as_a_token).status_code == 401
+
+
+def test_the_operators_links_in_redirects_and_from_0_9_0_can_be_revoked_by_their_urls(farm):
+    def sent_to(path):
+        return farm.ask("GET", scan_path(scan.name) + path, allow_redirects=False).headers["Location"]
+
+    farm.run(scan := random_scan())
+    key = Credentials(load_config(farm.file.with_name("config.toml")).secret).links
+    shared = Shared.from_text(link(farm, scan.name).split("/")[-3], 0)
+    old, other = f"{farm.endpoints[0]}{shared.path('volumes', key)}/volume.zarr", sent_to("/slices/1")
+    for more in [f"{old}/.zattrs", f"{old}/0/0/0/0"], []:
+        leaked = [sent_to("/slices/0"), sent_to("/region"), *more]
+        assert {answer(url).status_code for url in leaked} == {200}
+        succeeds("revoke", scan.name.partition("/")[0], *leaked, "--cluster", farm.file)
+        assert {answer(url).status_code for url in leaked} == {401}
+    assert {answer(url).status_code for url in (other, sent_to("/slices/0"), sent_to("/region"))} == {200}
+
+
+def test_viewers_are_sent_elsewhere_while_a_viewing_process_is_paused(start_farm):
+    (farm := start_farm(stores=2)).run(scan := random_scan())
+    first = answer(chunk := f"{link(farm, scan.name)}/0/0/0/0")
+    (home,) = (it.name for it in load_config(farm.file.with_name("config.toml")).stores if f"{it.url}/" in first.url)
+    (viewing,) = psutil.Process(farm.nodes[home]["pid"]).children()[0].children()
+    viewing.suspend()
+    try:
+        assert answer(chunk).content == first.content
+    finally:
+        viewing.resume()
+    eventually(lambda: answer(chunk).url == first.url)
 
 
 def test_a_store_serves_viewers_again_whenever_all_its_children_are_killed(start_farm):
@@ -111,7 +141,9 @@ async def test_a_region_whose_bands_are_slow_is_never_silent(unused_tcp_port, mo
 )
 def test_viewers_are_sent_to_the_stores_with_the_fewest_faults(reports, fit):
     stores = {
-        name: SimpleNamespace(report=SimpleNamespace(trouble=trouble, reaches=frozenset(reaches)))
+        name: SimpleNamespace(
+            report=SimpleNamespace(trouble=trouble, reaches=frozenset(reaches), viewing_is_silent=False)
+        )
         for name, (trouble, reaches) in reports.items()
     }
     fleet = SimpleNamespace(stores=stores, is_up=stores.__contains__, members=SimpleNamespace(in_zone=lambda _: "abc"))

@@ -11,6 +11,7 @@ other /v1/, /metrics   the operator
 all else               nodes, by their roles
 """
 
+import contextlib
 import re
 import secrets
 import time
@@ -21,7 +22,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from slicefarm.access.register import Register
-from slicefarm.access.tokens import LINK_SALT, Holder, Scope, seal, unseal
+from slicefarm.access.tokens import LINK_SALT, Holder, Scope, seal, unbound_link, unseal
 from slicefarm.model.credentials import Credentials, Keys, LinkKey, fingerprint
 from slicefarm.model.errors import Problem
 from slicefarm.model.looking import signed_text
@@ -55,25 +56,31 @@ class Guard:
         self._keys, self._register, self._holder_of = keys, register, holder_of
         self._handshake, self._previous = handshake, previous
         self._links = {fingerprint(key.text): key for key in keys.links}
-        self._unlimited = Caller(None, fingerprint(keys.link_key))
+        self._anyone = Caller(None, fingerprint(keys.link_key))
         self._known: dict[str, Caller] = {}
         """By the header that showed them, the tokens that the cluster made. That saves hashing one for each frame."""
 
     async def __call__(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        return await self.admit(await self._identify(request), request, handler)
+        caller = await self._identify(request)
+        if not caller.holder and (signature := request.match_info.get("signature")):
+            request[RECHECK] = lambda: self._require_unrevoked(unbound_link(signature))  # Each handler calls it.
+        return await self.admit(caller, request, handler)
 
     async def admit(self, caller: Caller, request: web.Request, handler: Handler) -> web.StreamResponse:
         """Handles a request in the name of a token that has been shown, here or to a standby."""
         holder = caller.holder
         request[GUARD], request[CALLER], request[GROUP] = self, caller, holder.group if holder else None
-        if caller == self._unlimited:
+        if caller is self._anyone:
             return await handler(request)
         if not (key := self._links.get(caller.key)):
             raise unauthorized()
-        request[BIND] = lambda url: _bound(url, key, holder)
+        request[BIND] = lambda url: self._bound(url, key, holder)
         response = await (self._within_limits(holder, request, handler) if holder else handler(request))
         if location := response.headers.get("Location"):
-            response.headers["Location"] = _bound(location, key, holder)
+            if not holder and "signature" not in request.match_info:
+                with contextlib.suppress(Problem):  # The store decides.
+                    await self._register.read_ended_links()
+            response.headers["Location"] = self._bound(location, key, holder)
         return response
 
     async def revocable(self, caller: Caller, url: str, scan: str, expires_s: float) -> str:
@@ -81,7 +88,7 @@ class Guard:
         if not (holder := caller.holder):
             fresh = Holder(scan.partition("/")[0], f"link-{secrets.token_hex(8)}", LINK_SALT)
             _, holder = await self._register.issue(fresh, f"The operator's link to {scan}", "read", expires_s)
-        return _bound(url, self._links[caller.key], holder)
+        return self._bound(url, self._links[caller.key], holder)
 
     async def _within_limits(self, holder: Holder, request: web.Request, handler: Handler) -> web.StreamResponse:
         # A sender's liveness probe has no route, and must not wait.
@@ -114,7 +121,7 @@ class Guard:
             return caller
         if not is_public(path):
             admit_node(request, self._keys, self._handshake)
-        return self._unlimited
+        return self._anyone
 
     def _by_signature(self, link: str, signature: str) -> Caller:
         for name, key in self._links.items():
@@ -129,7 +136,30 @@ class Guard:
             raise unauthorized()
         if (previous := self._previous) and (matches(token, previous.operator_token) or unseal(previous, token)):
             return Caller(holder, fingerprint(previous.links.text))
-        return Caller(holder, self._unlimited.key)
+        return Caller(holder, self._anyone.key)
+
+    def _bound(self, location: str, key: LinkKey, holder: Holder | None) -> str:
+        """Signs a link anew, so that it ends with the key and with the holder's token."""
+
+        def signed(found: re.Match[str]) -> str:
+            link = signed_text(found["kind"], found["link"])
+            signer = holder or self._stand_in(key, link)
+            return found["start"] + (seal(key, signer, f"link {link}") if signer else key.sign(link))
+
+        return _SIGNED_LINK.sub(signed, location)
+
+    def _stand_in(self, key: LinkKey, link: str) -> Holder | None:
+        """The operator gets the same link for a picture each time, until that is revoked."""
+        self._register.renew_ended_links()
+        first = holder = unbound_link(key.sign(link))
+        while holder.key in self._register.ended_links:
+            holder = unbound_link(key.sign(holder.id))
+        return None if holder == first else holder
+
+    async def _require_unrevoked(self, link: Holder) -> None:
+        await self._register.read_ended_links()
+        if link.key in self._register.ended_links:
+            raise unauthorized("This link was revoked. Ask the operator for another.")
 
     async def _require_in_force(self, holder: Holder) -> None:
         await self._scope_of(holder)
@@ -140,16 +170,6 @@ class Guard:
             fate = "has expired" if record else "was revoked"
             raise unauthorized(f"Token {holder.id} of group {holder.group!r} {fate}. Ask the operator for another.")
         return record.scope
-
-
-def _bound(location: str, key: LinkKey, holder: Holder | None) -> str:
-    """Signs a link anew, so that it ends with the key and with the holder's token."""
-
-    def signed(found: re.Match[str]) -> str:
-        link = signed_text(found["kind"], found["link"])
-        return found["start"] + (seal(key, holder, f"link {link}") if holder else key.sign(link))
-
-    return _SIGNED_LINK.sub(signed, location)
 
 
 def _refusal(group: str, scope: Scope, request: web.Request) -> str | None:

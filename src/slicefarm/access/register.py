@@ -16,7 +16,7 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import asdict, replace
 
-from slicefarm.access.tokens import LINK_ID, LINK_SALT, TOKENS_PREFIX, TRUST_S, Holder, Scope, TokenRecord
+from slicefarm.access.tokens import LINK_ID, LINK_SALT, TOKENS_PREFIX, TRUST_S, UNBOUND, Holder, Scope, TokenRecord
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import LOSS_KEY
@@ -24,6 +24,8 @@ from slicefarm.model.records import LOSS_KEY
 _RENEW_AFTER_S = TRUST_S / 4
 _CLOCK_SLACK = 1.01
 """Machines' clocks run at slightly different rates."""
+_ALL_UNBOUND = Holder(UNBOUND, "")
+"""There is a link for each picture, so they share one reading."""
 
 
 class _Issue(msgspec.Struct):
@@ -46,12 +48,19 @@ class Register:
         self._ledger = ledger
         self._readings: dict[Holder, _Reading] = {}
         """Only of tokens that the cluster made, so strangers cannot fill it."""
+        self.ended_links = set[str]()
+        """The keys of the `UNBOUND` links that were revoked, at the last reading."""
+
+    async def read_ended_links(self) -> None:
+        """Unless the last reading can still be trusted."""
+        await self.in_force(_ALL_UNBOUND)
+
+    def renew_ended_links(self) -> None:
+        self._reading(_ALL_UNBOUND)
 
     async def in_force(self, holder: Holder) -> TokenRecord | None:
         """Its record, unless it was revoked. Raises a 503 if that cannot be known."""
-        reading, now = self._readings.setdefault(holder, _Reading()), time.monotonic()
-        if now - reading.asked_at > _RENEW_AFTER_S:
-            self._renewal(holder, reading)
+        reading, now = self._reading(holder), time.monotonic()
         while now - reading.asked_at > TRUST_S:
             if failure := await asyncio.shield(self._renewal(holder, reading)):
                 if failure.code != "unavailable":
@@ -91,17 +100,26 @@ class Register:
             renewal.cancel()
         await asyncio.gather(*renewals, return_exceptions=True)
 
+    def _reading(self, holder: Holder) -> _Reading:
+        reading = self._readings.setdefault(holder, _Reading())
+        if time.monotonic() - reading.asked_at > _RENEW_AFTER_S:
+            self._renewal(holder, reading)
+        return reading
+
     def _renewal(self, holder: Holder, reading: _Reading) -> asyncio.Task[Problem | None]:
         """All requests with one token share one read."""
 
         async def renew() -> Problem | None:
             asked_at = time.monotonic()
             try:
-                record, issued = await self._read(holder)
+                if holder == _ALL_UNBOUND:
+                    self.ended_links = {*await self._ledger.read_prefix(holder.key)}
+                else:
+                    record, issued = await self._read(holder)
+                    reading.in_force = record if record and record.revoked_at is None and issued == holder else None
             except Problem as problem:
                 return problem
             reading.asked_at = asked_at
-            reading.in_force = record if record and record.revoked_at is None and issued == holder else None
             return None
 
         if reading.renewal is None or reading.renewal.done():

@@ -19,7 +19,11 @@ TRUST_S = 2.0
 TOKENS_PREFIX = "tokens/"
 LINK_ID, LINK_SALT = re.compile("link-[0-9a-f]{16}"), "link"
 """Those of a link that the operator has made. No token has that salt."""
+UNBOUND = "unbound-links"
+"""The group under which links are revoked that no token stands behind: those in redirects that answer the operator,
+and those that it made up to 0.9.0."""
 _SIGNATURE_DIGITS = 64
+_UNBOUND_LINK = re.compile("/(?:links|looks|volumes)/[^/]+/([0-9a-f]{64})")
 
 TokenId = Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_-]{0,39}\Z")]
 Scope = Literal["full", "read", "metrics"]
@@ -94,7 +98,13 @@ def named_in(text: str) -> Holder | None:
         return None
 
 
-def link_id_in(url: str, group: str) -> str | None:
-    """None unless it claims to be a link of the operator's, to a scan of that group."""
+def unbound_link(signature: str) -> Holder:
+    return Holder(UNBOUND, f"link-{signature[:16]}", LINK_SALT)
+
+
+def link_in(url: str, group: str) -> Holder | None:
+    """None unless it claims to be a link of the operator's, and may be to a scan of that group."""
+    if found := _UNBOUND_LINK.search(url):
+        return unbound_link(found[1])
     holders = filter(None, map(named_in, url.split("/")))
-    return next((each.id for each in holders if (each.group, each.salt) == (group, LINK_SALT)), None)
+    return next((each for each in holders if each.group in (group, UNBOUND) and each.salt == LINK_SALT), None)

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from slicefarm.access.tokens import link_id_in
+from slicefarm.access.tokens import link_in
 from slicefarm.cli.connecting import Scan, connected
 from slicefarm.cli.durations import seconds_in
 from slicefarm.cli.nodes import ConfigFile
@@ -69,24 +69,24 @@ async def revoke(
     client: "AsyncClient",
     group: Group,
     ids: Annotated[
-        list[str] | None, typer.Argument(metavar="[ID]...", help="As `slicefarm tokens` lists them.")
+        list[str] | None, typer.Argument(metavar="[ID]...", help="As `slicefarm tokens` lists them, or URLs.")
     ] = None,
     every: Annotated[bool, typer.Option("--all", help="Revoke every token of the group.")] = False,
 ) -> None:
-    """Revoke tokens. Once this ends, no node accepts them. The group's scans stay."""
+    """Revoke tokens, or the operator's links. Once this ends, no node accepts them. The group's scans stay."""
     if bool(ids) == every:
         raise invalid("Give either the ids of tokens, as `slicefarm tokens` lists them, or --all.")
-    # A restored ledger may not list a link of the operator's, so its URL is taken too.
-    links = {given: found for given in ids or () if (found := link_id_in(given, group))}
-    ids = [links.get(given, given) for given in ids or ()]
-    if not (known := [*(each.id for each in await client.tokens(group)), *links.values()]):
+    # Not every link of the operator's is listed, so its URL is taken too.
+    links = {given: found for given in ids or () if (found := link_in(given, group))}
+    if not (known := [each.id for each in await client.tokens(group)]) and not links:
         raise invalid(f"Group {group!r} has no tokens.")
     # A whole token is taken too, as when one has leaked: its id is the third of its four parts.
-    chosen = [given.split(".")[2] if given.count(".") == 3 else given for given in ids or known]
+    chosen = [given.split(".")[2] if given.count(".") == 3 else given for given in ids or known if given not in links]
     if unknown := [each for each in chosen if each not in known]:
         raise invalid(f"Group {group!r} has no token {unknown[0]!r}, so none was revoked.")
-    await asyncio.gather(*(client.revoke_token(group, each) for each in chosen))
-    typer.echo(f"Revoked, of group {group}: {', '.join(chosen)}")
+    ending = [(group, each) for each in chosen] + [(each.group, each.id) for each in links.values()]
+    await asyncio.gather(*(client.revoke_token(*each) for each in ending))
+    typer.echo(f"Revoked, of group {group}: {', '.join(each for _, each in ending)}")
 
 
 @connected

@@ -16,10 +16,11 @@ from slicefarm.access.guard import CALLER, GUARD, Caller
 from slicefarm.coordinator.api.requests import wait_s
 from slicefarm.coordinator.leadership import Standby
 from slicefarm.ledger.protocol import ROLLED_BACK
-from slicefarm.model.config import ClusterConfig, Node
+from slicefarm.model.config import ClusterConfig, Node, node_named
+from slicefarm.model.credentials import fingerprint
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.rpc import RpcConnection, serve_rpc
-from slicefarm.net.server import BODY, ROLE, decode, problem_response
+from slicefarm.net.server import BODY, ROLE, bearer_token, decode, matches, problem_response
 from slicefarm.net.turns import Turns
 
 log = logging.getLogger(__name__)
@@ -88,16 +89,21 @@ class Forwarder:
                 await rpc.aclose()
 
 
-async def serve_standby(turns: Turns, connection: web.Request) -> web.StreamResponse:
+async def serve_standby(config: ClusterConfig, name: str, turns: Turns, connection: web.Request) -> web.StreamResponse:
     """Gives each request to the handler that would have had it from the client."""
+    # While the secret changes, whoever shows the old one gets only links that end with it.
+    old, host = config.credentials[0], node_named(config.coordinators, name).host
+    shows_old = matches(bearer_token(connection), old.of("coordinator").token_for("coordinator", host))
+    only_key = fingerprint(old.links.text) if shows_old else None
 
     async def handle(asked: _Asked) -> _Answer:
         url = URL.build(path=asked.path.decode(errors=_RAW), query_string=asked.query.decode(errors=_RAW), encoded=True)
         clone = connection.clone(method=asked.method, rel_url=url)
         request = cast(web.Request, _PassedOn(clone, await connection.app.router.resolve(clone)))
         request[BODY] = asked.body
+        caller = asked.caller._replace(key=only_key or asked.caller.key)
         try:
-            response = await connection[GUARD].admit(asked.caller, request, request.match_info.handler)
+            response = await connection[GUARD].admit(caller, request, request.match_info.handler)
         except Problem as problem:
             if problem.status == 503:  # A standby that is taking over may answer it itself.
                 raise

@@ -109,6 +109,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
             )
             bands = BandService(writer.recent, disk, band_pool, intake.urgency, intake.tally, archived).routes()
             tombstones = Tombstones(Path(node.data_dir), ledger.require_served, lambda: ledger.last_call[0])
+            views = ViewService(viewing, config.membership, disk, intake.gate.step, deletions.require_kept)
             routes = [
                 *PeerService(disk, intake.receiver, previews, stores, ledger, tombstones).routes(),
                 *tombstones.routes(),
@@ -117,7 +118,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
                 *parts.routes(),
                 *bands,
                 *readers.routes(),
-                *ViewService(viewing, config.membership, disk, intake.gate.step, deletions.require_kept).routes(),
+                *views.routes(),
                 *ProbeService(Path(node.data_dir), disk).routes(),
                 *(ArchiveService(archive, disk, places, ledger.require_served).routes() if archive else ()),
                 web.get("/metrics", intake.meter.report),
@@ -129,7 +130,16 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
                         ledger.keep_checking_mark(outbox.note_ledger),
                         ledger.run_unless_refused(  # A store on a wrong disk counts as down.
                             lambda: keep_reporting(
-                                node, cores_of(node), leader, stores, outbox, disk, writer, intake.tally, intake.obey
+                                node,
+                                cores_of(node),
+                                leader,
+                                stores,
+                                outbox,
+                                disk,
+                                writer,
+                                intake.tally,
+                                intake.obey,
+                                views.is_silent,
                             )
                         ),
                         *([places.keep_following(session, partial(follow_move, archive))] if archive else []),
@@ -139,6 +149,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
                         committer.run(),
                         writer.drains.keep_current(),
                         deletions.run(),
+                        views.keep_probing(),
                         keep_measuring(
                             disk, looker, writer.recent.expire, partial(readers.expire, intake.urgency.is_listed)
                         ),

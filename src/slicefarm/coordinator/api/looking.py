@@ -41,6 +41,7 @@ from slicefarm.model.pyramid import Pyramid, is_chunk, never_empty
 from slicefarm.model.records import blob_name
 from slicefarm.model.scan import slot, volume_name
 from slicefarm.model.segments import outer_id
+from slicefarm.net.pool import Pool
 from slicefarm.net.server import (
     BODY,
     ROLE,
@@ -49,6 +50,7 @@ from slicefarm.net.server import (
     message_response,
     read_json,
     requested_scan,
+    require_still_in_force,
 )
 
 _GUIDE_S = 1.0
@@ -105,6 +107,7 @@ def _fit_for_viewers(fleet: Fleet) -> set[str]:
     for name in up:
         if report := fleet.stores[name].report:
             faults[name] = bool(report.trouble) + (0 if report.reaches is None else len(up - {name} - report.reaches))
+            faults[name] += report.viewing_is_silent
     fewest = min(faults.values(), default=0)
     return {name for name in up if faults[name] == fewest}
 
@@ -138,9 +141,9 @@ async def outlast_viewers(term: Term, name: str) -> None:
 
 
 class Looking:
-    def __init__(self, config: ClusterConfig, ask_leader: Handler) -> None:
+    def __init__(self, config: ClusterConfig, ask_leader: Handler, pool: Pool) -> None:
         """`ask_leader` has the leader answer a request with `give_guide`."""
-        self._key, self._ask_leader = Credentials(config.secret).links, ask_leader
+        self._key, self._ask_leader, self._pool = Credentials(config.secret).links, ask_leader, pool
         self._guides: dict[str, tuple[float, _Guide]] = {}
 
     def routes(self) -> list[web.RouteDef]:
@@ -156,6 +159,7 @@ class Looking:
     async def _handle(self, request: web.Request) -> web.StreamResponse:
         if ROLE in request:  # A standby has passed it on, and wants only the guide.
             return await self._ask_leader(request)
+        await require_still_in_force(request)
         shared, key = _shared_in(request), request.match_info.get("key")
         key = key and key.removeprefix("/")
         name, now = shared.scan if shared else requested_scan(request), time.monotonic()
@@ -176,12 +180,18 @@ class Looking:
         if request.method == "POST":
             return await self._link(request, guide)
         if key is not None:
-            return self._zarr(guide, key, shared or Shared(name, guide.scan_id, None, None))
+            response = self._zarr(guide, key, shared or Shared(name, guide.scan_id, None, None))
+            follows_none = "tensorstore" in request.headers.get("User-Agent", "")
+            return await self._followed(response) if follows_none and response.status == 307 else response
         box, grey = region_in(guide.shaped.shape, request.query, guide.shaped.is_sweep)
         if guide.shaped.volumes not in (None, 1):
             raise name_a_volume(name)
         name = volume_name(name, 0) if guide.shaped.volumes else guide.scan
         return self._redirect(guide, Look(name, guide.scan_id, grey, None, box, None))
+
+    async def _followed(self, redirect: web.Response) -> web.Response:
+        store, *path = redirect.headers["Location"].rpartition("/looks/")
+        return web.Response(body=bytes(await self._pool.request("GET", store, "".join(path))))
 
     async def _link(self, request: web.Request, guide: _Guide) -> web.Response:
         asked = await read_json(request, LinkRequest) if request.get(BODY) else LinkRequest()

@@ -67,6 +67,8 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     """The best of its last few trial transfers with other stores."""
     trouble: str = ""
     """How its disk, or the ledger, has lately failed it."""
+    viewing_is_silent: bool = False
+    """Its viewing process does not answer."""
     reaches: frozenset[str] | None = None
     """The stores and coordinators of its configuration, but for those that it cannot call."""
     answering: frozenset[str] | None = None

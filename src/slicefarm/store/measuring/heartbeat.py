@@ -90,6 +90,7 @@ async def keep_reporting(
     writer: CopyWriter,
     tally: Tally,
     obey: Callable[[StoreOrders], None],
+    viewing_is_silent: Callable[[], bool] = lambda: False,
 ) -> None:
     boot, rates, runnable_s, memory_bytes = secrets.token_hex(8), None, 0.0, total_bytes()
     places, is_at_odds = functools.lru_cache(1)(lambda _: digest_of_places(stores.members.nodes)), False
@@ -123,6 +124,7 @@ async def keep_reporting(
             link_bytes_per_s=max(outbox.link_rates, default=0),
             takes_writes=not disk.pulse.trouble,
             trouble=disk.pulse.trouble or outbox.ledger_trouble or disk.complaints.recent or outbox.complaints.recent,
+            viewing_is_silent=viewing_is_silent(),
             saved=outbox.take_saved(),
             sent_at=outbox.now(),
             reaches=frozenset(stores.greeter.reached | leader.greeter.reached),

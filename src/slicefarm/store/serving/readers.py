@@ -128,6 +128,7 @@ class ReaderService:
         self._tally.reads += 1
         try:
             await self._require_kept(link.scan_id)
+            await require_still_in_force(request)
         except Problem as problem:
             if problem.code != "unavailable":
                 raise

@@ -123,6 +123,9 @@ async def _serve(config: ClusterConfig, node: StoreNode, cores: int, channel: so
     async def give_piece(request: web.Request) -> web.StreamResponse:
         return Pieces(await ask(node.name, await read_message(request, Piece)))
 
+    async def answer_ping(_: web.Request) -> web.StreamResponse:
+        return Pieces(b"")
+
     def make_chunk(look: Look, box: Box) -> Awaitable[Bytes]:
         nonlocal used_at
         used_at = time.monotonic()
@@ -161,7 +164,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, cores: int, channel: so
     cache_bytes = default_bytes if node.view_cache_mb is None else 1e6 * node.view_cache_mb
     cutter = Cutter(cores, cache_bytes, default_bytes / 2, find, fetch)
     gatherer, has_ended = Gatherer(node.name, cutter, locate, ask), asyncio.Event()
-    routes = [web.post("/bands", give_band), web.post("/pieces", give_piece)]
+    routes = [web.post("/bands", give_band), web.post("/pieces", give_piece), web.post("/ping", answer_ping)]
     front = Front(routes, checks(noting_use))
     keep_collecting_garbage()
     (waiting := select.poll()).register(channel, select.POLLIN)

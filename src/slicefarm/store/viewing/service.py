@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import socket
 import time
 from collections import defaultdict, deque
@@ -21,7 +22,7 @@ from slicefarm.model.pyramid import never_empty
 from slicefarm.net.allowance import Allowance
 from slicefarm.net.connections import TICK_S
 from slicefarm.net.front import Pieces, Streamed
-from slicefarm.net.pool import Pool
+from slicefarm.net.pool import SILENCE_S, Pool
 from slicefarm.net.server import charged_to, message_response, read_message, require_still_in_force
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.viewing.channel import Channel
@@ -31,6 +32,7 @@ _BAND_VOXELS, _BANDS_AT_ONCE = 1 << 20, 3
 """A region is made while it is sent, so it takes little memory, however large it is."""
 _RESERVE_BYTES = 1 << 15
 """They last for two hours."""
+_PROBE_EVERY_S, _PROBE_WAITS_S = 1.0, 60.0
 
 
 class _Trickle:
@@ -66,6 +68,7 @@ class ViewService:
         self._channel, self._members, self._disk, self._step = channel, members, disk, step
         self._pool, self._allowance = Pool(lambda _: "", dial=self._dial), Allowance()
         self._trays, self._queues = Trays(self._hand_over), defaultdict[Priority, asyncio.Lock](asyncio.Lock)
+        self._is_used, self._probed_at = asyncio.Event(), math.inf
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -74,8 +77,22 @@ class ViewService:
             web.post("/places", self._places),
         ]
 
+    def is_silent(self) -> bool:
+        return time.monotonic() - self._probed_at > SILENCE_S
+
+    async def keep_probing(self) -> None:
+        """Only after a viewer, since a probe would start the viewing process, or keep it from ending."""
+        while await self._is_used.wait():
+            self._probed_at = min(self._probed_at, time.monotonic())
+            with contextlib.suppress(Problem):
+                await self._pool.request("POST", "//probe", "/ping", silence_s=_PROBE_WAITS_S)
+                self._probed_at = math.inf
+                self._is_used.clear()
+            await asyncio.sleep(_PROBE_EVERY_S)
+
     async def _look(self, request: web.Request) -> web.StreamResponse:
         look = Look.from_text(request.match_info["link"], time.time())
+        await require_still_in_force(request)
         with never_empty(bool(look.chunk)):
             await self._require_kept(look.scan_id)
         size_bytes = 4 * min(look.box.voxels, (_BANDS_AT_ONCE + 1) * _BAND_VOXELS)
@@ -145,6 +162,7 @@ class ViewService:
         async with self._queues[priority]:
             async with self._step(priority):  # While scans lack CPU, viewers wait here.
                 await asyncio.sleep(0)
+            self._is_used.set()
             await self._channel.wait_for_room()
 
     async def _ask(self, path: str, message: Bytes, priority: Priority) -> Bytes:

@@ -1,6 +1,7 @@
 """Runs a coordinator: it stands by, leads for a term, and stands by again. It listens all the while."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 from pathlib import Path

@@ -11,8 +11,9 @@ early parts, which need none.
 **Fix.** `POST S/links` by the operator issues a read-only token for that link alone, whose text is never shown. It is listed and revoked like any
 other, and nodes of 0.9.0 honour it. The client sends no token with any link, and the manual's examples send frames with a group's file.
 
-**Still open.** The links in redirects that answer the operator's own reads are signed as before, like all links that 0.9.0 made. A token for each
-would make every read write to the ledger.
+**The links in redirects, and those of 0.9.0,** have no token, since one for each would make every read write to the ledger. They are revoked by their
+signatures instead, and each node reads that one list while such links are in use. A picture's link is always the same, so after a revocation the operator gets a successor.
+One token for all redirects lost: revoking it would fail every export under way, and stores of 0.9.0 would charge those reads to a group.
 
 **A failed attempt.** At first a restore ended these links, as it ends every token. But those of 0.9.0 outlast a restore. So a link now works unless it is
 known to be revoked, and each revocation is also left on the stores. A leader collects those whenever a store starts, and `rebuild` does too.

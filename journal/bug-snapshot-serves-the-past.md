@@ -5,11 +5,21 @@ A slice that had been read got 404, and its scan's name took other frames.
 
 **Cause.** The ledger waited only seconds for the nodes whose marks showed the loss. [No rule can tell that from a power cut](ledger-snapshots.md).
 
-**Fix.** That proof needs only one dead store, but frames and slices need stores on two machines. So if no caller has run through the restart, the ledger waits for all store
-machines but one. `serve-without` takes stores' names, for the operator's word.
+**The first fix** made a cold start wait for all store machines but one, since frames and slices need two. It missed a deletion or a revocation that only a
+coordinator saw. It also took any running node's word, even if that had been cut off since the snapshot.
 
-**What stays.** A deletion or a revocation that only absent coordinators and one store machine saw. And a node that runs counts as a witness even if it has been cut off since the snapshot.
+**The second fix.** After every restart, the ledger waits for each node that it was serving: its [witnesses](ledger-snapshots.md#witnesses). With SQLite, a node
+also saves its mark before it confirms a write, so a crash cannot hide the last second. The first rule stays, for witnesses that share the reverted disk.
 
-**Cost.** A cold start with two store machines down needs the operator. One store that is down, or a restart of the ledger alone, holds up nothing.
+| Option that lost | Why |
+|---|---|
+| Wait for every node | A store that has been dead for weeks would turn a restart of the ledger into an outage |
+| Believe a node that was served a few seconds ago | It only shortens what can be lost |
 
-**Tests.** The last two of `tests/ledger/test_attendance.py`, and the last of `tests/ledger/test_rollback.py`.
+**Costs.**
+
+- A node that dies within about 10 s of the whole ledger, and stays down, needs `serve-without`. So does a node that returns when all that ran without it are down.
+- A node that has been away waits up to 2 s for another's call.
+- Each member that is called reads the stamps once a second. With SQLite each write takes one more sync, which concurrent writes share. Neither was timed.
+
+**Tests.** The last four of `tests/ledger/test_attendance.py`, and the last three of `tests/ledger/test_rollback.py`.

@@ -31,4 +31,16 @@ The older ledger has only true history, so it [erases no scan](wrong-ledger-disk
 From then on nobody is served. If the ledger was restarted after the snapshot, it does not know the writer's token, just as if the writer were on another cluster's disk.
 It then refuses the writer by name, and stops for all once a second machine has such a mark. The two tests `test_a_snapshot_from_*` in `tests/ledger/test_rollback.py` show that.
 
-A cold start without two store machines [now waits](bug-snapshot-serves-the-past.md).
+## Witnesses
+
+The proof assumes that run A must be served. But there b and the ledger fail *together*. A store that died earlier can be told apart, since the ledger
+had time to note that. So the ledger [now waits](bug-snapshot-serves-the-past.md) in run A, and keeps these rules.
+
+1. A node is a *witness* from its first call until a note excuses it. The operator writes that note, or the ledger after five seconds in which it served only others.
+2. When an excused node calls, the ledger notes that it is back. It serves it only once a witness has been given a later stamp.
+3. After a restart, nobody is served until every witness has shown its mark.
+
+Take any state S, and the first node that is served after it. If that is a witness of S, its mark is beyond S. Otherwise rule 2 would have had a witness served first.
+So a ledger that goes back to S waits for a node whose mark raises the alarm.
+
+Rule 2 has three exceptions, which keep it from waiting for ever: no witness is left, the only ones are on old disks, or the node is new and has not yet been excused.

@@ -6,9 +6,6 @@ The names of plain tests say what should hold, and does not.
 from tests.known_issues.rows import Plain, shared
 
 OPEN_BUGS = {
-    "A reverted ledger can serve the past": [
-        Plain("test_ledger.py::test_a_snapshot_serves_nobody_while_the_nodes_that_know_better_are_down"),
-    ],
     "A rebuild can leave out a retaken frame": [
         Plain("test_copies.py::test_a_rebuild_knows_a_frame_whose_rival_lies_only_on_a_store_that_was_down"),
     ],
@@ -58,12 +55,6 @@ OPEN_BUGS = {
     ],
     "An upgrade can fail a scan": [
         Plain("test_operating.py::test_an_upgrade_fails_no_scan_that_is_half_published"),
-    ],
-    "A scan or a node can stop": [
-        Plain("test_ledger.py::test_five_members_serve_again_once_two_of_three_that_died_together_are_back"),
-    ],
-    "Some of the operator's links cannot be revoked": [
-        Plain("test_operating.py::test_the_link_in_a_redirect_for_the_operator_can_be_revoked"),
     ],
     "Room can stay taken": [
         Plain("test_copies.py::test_a_scan_that_was_abandoned_a_day_ago_keeps_no_other_out"),

@@ -1,12 +1,10 @@
-"""What an operator meets after an upgrade, a loss or a leaked link."""
+"""What an operator meets after an upgrade or a loss."""
 
 from slicefarm.engine.probe import PREVIOUS
 from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import settings
 from tests.coordinator.test_new_engine import WIDE, after_an_upgrade
 from tests.known_issues.expecting import open_bug, the_bug
-from tests.system.farm import scan_path
-from tests.system.scans import random_scan
 
 
 @open_bug
@@ -15,16 +13,6 @@ def test_an_upgrade_fails_no_scan_that_is_half_published():
     assert len(scan.publications) == 1
     with the_bug():
         assert scan.state != "failed"
-
-
-@open_bug
-def test_the_link_in_a_redirect_for_the_operator_can_be_revoked(start_farm):
-    (farm := start_farm(workers=1)).run(scan := random_scan())
-    link = farm.ask("GET", f"{scan_path(scan.name)}/slices/0", allow_redirects=False).headers["Location"]
-    for each in farm.get("/v1/tokens").json()["tokens"]:
-        assert farm.ask("DELETE", f"/v1/tokens/{each['group']}/{each['id']}").ok
-    with the_bug():
-        assert farm.ask("GET", "", [link]).status_code == 401
 
 
 @open_bug

@@ -2,15 +2,16 @@
 
 import itertools
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
 
+from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION, ArchiveCheck
 from slicefarm.coordinator.manifests import ManifestWriter
 from slicefarm.coordinator.upkeep.archiver import Archiver
-from slicefarm.model.errors import unavailable
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.membership import Membership
 from slicefarm.model.records import ScanKeys, blob_name
 from tests.coordinator.stage import Stage, settings
@@ -93,3 +94,18 @@ async def test_a_manifest_goes_to_two_machines_although_one_store_of_a_machine_i
     writer = ManifestWriter(SimpleNamespace(farm=stage.farm, running_tier=lambda: list(order)), stores)
     writer._hedger.best_first = list
     assert set((await writer._write(scan)).holders) == {"s0", "s2"}
+
+
+async def test_a_huge_slice_gets_minutes_to_reach_the_archive():
+    async def post(_, path, __, timeout_s):
+        limits_s[path.rpartition("/")[2]] = timeout_s
+        return msgspec.msgpack.encode([] if path.endswith("listings") else None)
+
+    stage, limits_s = Stage(archive_dir="/archive"), {}
+    stage.finish(scan := stage.accept("g/a", settings(rows=1, columns=16384, angles=4, deadline_s=86400)))
+    stores = Stores(Mock(), stage.farm.config, "tier")
+    stores._post, stores.archive_identity = post, "identity-0"
+    archiver = Archiver(SimpleNamespace(farm=stage.farm, stores=stores, running_tier=stage.farm.fleet.running_tier))
+    with pytest.raises(Problem):
+        await archiver._copy_some(scan, {slot for slot in scan.records if not slot.startswith("slices")})
+    assert min(limits_s["writes"], limits_s["checks"]) > 120

@@ -15,6 +15,7 @@ from typer.testing import CliRunner
 from slicefarm import AsyncClient, Problem
 from slicefarm.cli import app
 from slicefarm.cli.reports import runs
+from slicefarm.export.feed import require_slices_to_come
 from slicefarm.export.sweep import plan_sweep
 from slicefarm.model.api import Absent
 from tests.export.readers import read_tiff, snapshot
@@ -190,3 +191,17 @@ def test_rerun_waits_for_room_and_says_why(finished, farm, monkeypatch, caplog):
     result = CliRunner().invoke(app, ["rerun", scan.name, f"{scan.name}-later", "--cluster", str(farm.file)])
     assert (result.exit_code, caplog.text.count("The link is full.")) == (0, 2)
     assert farm.slice(f"{scan.name}-later", 9).tobytes() == scan.reference[9].tobytes()
+
+
+def test_a_scan_that_has_failed_promises_no_search_and_advises_no_plain_rerun(farm, says, client):
+    farm.open(scan := random_scan(center=None))
+    client.cancel(scan.name)
+    assert "to be searched for" not in says("status", scan.name)
+    failed = replace(status := client.status(scan.name), state="failed", saved_frames=status.frames)
+    with pytest.raises(Problem, match="once that cause is removed"):
+        require_slices_to_come(scan.name, failed)
+
+
+def test_skipping_borrowed_flats_is_refused_with_the_way_to_do_it(refusal, tmp_path):
+    (file := tmp_path / "scan.h5").touch()
+    assert "in a re-run" in refusal("submit", file, "--scan", "g/s", "--flats-from", "g/t", "--skip-flats", 1)

@@ -1,10 +1,13 @@
 import asyncio
 import socket
+from contextlib import aclosing
 
+import pytest
 import uvloop
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+from slicefarm.model.errors import Problem
 from slicefarm.net.calls import call, open_session
 from slicefarm.net.pool import Pool
 from slicefarm.net.server import message_response
@@ -42,3 +45,16 @@ def test_a_pool_closes_whenever_a_request_was_cancelled():
     with socket.create_server(("127.0.0.1", 0)) as server:
         for turns in range(20):
             uvloop.run(cancel_after(turns, f"http://127.0.0.1:{server.getsockname()[1]}"))
+
+
+@pytest.mark.parametrize("rest", [b"\r\npixels", b"Transfer-Encoding: chunked\r\n\r\n6\r\npixels\r\n"])
+async def test_an_answer_whose_end_is_not_seen_is_not_taken_for_a_short_one(rest, monkeypatch):
+    async def answer(reader, writer):
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(b"HTTP/1.1 200 OK\r\n" + rest)
+        writer.close()
+
+    monkeypatch.setattr("slicefarm.net.pool._MOST_CHUNKED_BYTES", 5)
+    async with await asyncio.start_server(answer, "127.0.0.1") as server, aclosing(Pool(lambda _: "")) as pool:
+        with pytest.raises(Problem, match="no Content-Length"):
+            await pool.request("GET", f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", "/")

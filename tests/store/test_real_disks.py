@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import os
 import random
 import subprocess
 import sys
@@ -19,6 +20,7 @@ from slicefarm.blobs.format import pack_blocks
 from slicefarm.model.errors import Problem
 from slicefarm.store.joining.drafts import Draft, Ends
 from slicefarm.store.keeping.disk import Disk
+from slicefarm.store.keeping.pulse import Pulse
 
 
 @functools.lru_cache(1000)
@@ -95,6 +97,25 @@ def no_room_at_all(volume):
 @pytest.mark.skipif(bool(why_unprivileged()), reason=f"It needs a file system of its own, but {why_unprivileged()}")
 @pytest.mark.parametrize("story", [power_cuts, no_room_at_all])
 def test_what_was_written_stays_and_what_was_dropped_is_gone(story, tmp_path):
+    play(story, tmp_path)
+
+
+def idle_and_throttled(volume):
+    pulse = Pulse(volume.root)
+    with volume.slow([os.getpid()], writes_per_s=10):
+        for _ in range(3):
+            time.sleep(1)
+            pulse.try_a_write()
+    print(pulse.write_s)
+    assert pulse.write_s > 0.1
+
+
+@pytest.mark.skipif(bool(why_unprivileged()), reason=f"It needs a file system of its own, but {why_unprivileged()}")
+def test_an_idle_store_finds_that_its_disk_takes_only_ten_writes_a_second(tmp_path):
+    play(idle_and_throttled, tmp_path)
+
+
+def play(story, tmp_path):
     command = [*PRIVATE, sys.executable, "-m", "tests.store.test_real_disks", story.__name__, tmp_path / "disk"]
     subprocess.run(command, check=True, cwd=Path(__file__).parents[2])
 

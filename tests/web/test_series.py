@@ -76,7 +76,7 @@ def test_a_sweep_of_a_stalled_series_counts_only_frames_that_came_and_its_rerun_
     assert completed(farm, made_by(page, "Re-run"))["final_volumes"] == 2
 
 
-def test_a_volume_that_is_out_of_reach_says_so_in_the_status_that_colours_its_rows(start_farm):
+def test_a_volume_that_is_out_of_reach_says_so_in_the_status_that_colours_its_rows(start_farm, visitor):
     series = complete(farm := start_farm(stores=2), random_series(48))
     eventually(lambda: not farm.cluster()["audits_pending"])
     farm.status(volume(series, 0))
@@ -87,6 +87,9 @@ def test_a_volume_that_is_out_of_reach_says_so_in_the_status_that_colours_its_ro
     shares = [status["unreachable"] for status in statuses if status["unreachable"]]
     assert shares
     assert all({*share["some"]} <= {"slices/0", "slices/1", "slices/2"} for share in shares)
+    page = visitor.open(farm, series.name, f"?volume={next(it['volume'] for it in statuses if it['unreachable'])}")
+    rows, read = page.get_by_title("Green rows"), "it => [...it.getContext('2d').getImageData(0, 0, it.width, 1).data]"
+    eventually(lambda: {0xE5, 0x87} & {*rows.evaluate(read)[::4]})  # The red in a row that is absent, or unknown.
 
 
 def test_a_sweep_is_of_the_volume_on_show(farm, visitor):

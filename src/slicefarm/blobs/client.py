@@ -240,9 +240,9 @@ class Stores:
         await self._call_archive(store, "erasures", request, type(None))
 
     async def _call_archive(self, store: str, action: str, message: object, answer: type[T]) -> T:
-        return await self._call(
-            store, f"/archive/{self.archive_identity}/{action}", message, answer, _ARCHIVE_TIMEOUT_S
-        )
+        both_copies_bytes = 2 * message.largest_bytes if isinstance(message, ArchiveRequest) else 0
+        timeout_s = _ARCHIVE_TIMEOUT_S + both_copies_bytes / SLOWEST_DISK_BYTES_PER_S
+        return await self._call(store, f"/archive/{self.archive_identity}/{action}", message, answer, timeout_s)
 
     async def put(
         self, store: str, path: str, body: Body, priority: Priority | None = None, patient: bool = False

@@ -188,6 +188,8 @@ class ArchiveRequest(msgspec.Struct, frozen=True):
     blobs: list[BlobName]
     description: bytes | None = None
     """The scan's `scan.json`, once all its blobs are there. A check rewrites a copy that differs from it."""
+    largest_bytes: float = 0
+    """Of any one blob. The caller waits longer for a large one."""
 
 
 class ArchiveCheck(msgspec.Struct, frozen=True):

@@ -77,7 +77,7 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         *(["Missing", f"{kind} {runs(lost)}"] for kind, lost in status.missing_frames.items() if lost),
         ["Volumes", "" if status.volumes is None else f"{status.final_volumes:,} of {status.volumes:,} final"],
         ["Slices", f"{status.final_slices:,} of {slices:,} final{size}"],
-        ["Centre", _center(recipe)],
+        ["Centre", _center(recipe, status)],
         ["Tilt", f"{settings.tilt_deg:g} degrees are corrected" if settings.tilt_deg else ""],
         ["Binning", f"{settings.bin} x {settings.bin}" if settings.bin > 1 else ""],
         ["Filter", settings.filter + ", sharp" * settings.sharp + ", with ring removal" * settings.remove_rings],
@@ -182,11 +182,12 @@ def _health(healthy: bool, draining: bool, empty: bool, trouble: str = "") -> st
     return ("FAILING" if trouble else "up" if healthy else "DOWN") + (", drained" if empty else ", draining") * draining
 
 
-def _center(recipe: Recipe) -> str:
+def _center(recipe: Recipe, status: ScanStatus) -> str:
     if recipe.origin and (sweep := recipe.origin.asked.sweep) and sweep.centers:
         return f"a sweep from {min(sweep.centers):g} to {max(sweep.centers):g}"
     if recipe.settings.center is None:
-        return "to be searched for, once every frame is there"
+        has_ended = status.state in ("failed", "cancelled")
+        return "not known" if has_ended else "to be searched for, once every frame is there"
     if recipe.search and recipe.search.doubt:
         return f"{recipe.settings.center:g}, a guess"
     how = f", found by search; the rows' own answers differ by {recipe.search.spread:.2g}" if recipe.search else ""

@@ -104,6 +104,9 @@ class Sending:
 
         if "center" in recipe and self.reuse.center_from:
             raise invalid("Give only one of --center and --center-from.")
+        for kind in self.reuse.lenders:
+            if recipe.get(f"skip_{kind}"):
+                raise invalid(f"--{kind}-from skips the {kind} that its scan skips. Skip any others in a re-run.")
         return Choices(**recipe, **flags, metadata=metadata, reused=frozenset(self.reuse.lenders))
 
     def plan(self, choices: "Choices") -> dict[FrameKind, int]:

@@ -154,12 +154,12 @@ def require_slices_to_come(scan: str, status: ScanStatus) -> None:
     if status.volumes is not None and status.volume is None:
         raise Problem(409, status.state, f"Series {scan} {what}. Name the volumes that are final with --volumes.")
     missing = status.frames - status.saved_frames
-    flag = " --incomplete" if missing else ""
+    flag, when = " --incomplete" if missing else "", " once that cause is removed" * (status.state == "failed")
+    warning = f"Its first warning is {status.warnings[0]!r}. " if status.warnings else ""  # If it failed, this is why.
     detail = (
         f"Scan {scan} {what}, with {status.final_slices:,} of {status.rows:,} slices final and {missing:,} of "
-        f"{status.frames:,} frames missing, so there is no whole volume to export. "
-        f"`slicefarm rerun{flag}` reconstructs the frames that it has, and `slicefarm export --frames` saves them."
+        f"{status.frames:,} frames missing, so there is no whole volume to export. {warning}"
+        f"`slicefarm rerun{flag}` reconstructs the frames that it has{when}, "
+        "and `slicefarm export --frames` saves them."
     )
-    if status.warnings:  # If the scan failed, this is why.
-        detail += f" Its first warning is {status.warnings[0]!r}."
     raise Problem(409, status.state, detail)

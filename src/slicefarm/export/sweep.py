@@ -14,10 +14,11 @@ from numpy.typing import NDArray
 from PIL import Image
 
 from slicefarm.client import AsyncClient
+from slicefarm.engine.full_turn import check_axis
 from slicefarm.export.draft import contents, in_the_way, writing_to
 from slicefarm.export.feed import Feed
 from slicefarm.export.metadata import OnProgress
-from slicefarm.model.errors import invalid
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.paths import exists
 from slicefarm.model.recipe import MAX_SWEEP_CENTERS, Sweep
 from slicefarm.model.scan import ScanSettings
@@ -30,7 +31,7 @@ _ABOUT = "sweep.txt"
 
 
 def plan_sweep(settings: ScanSettings, row: int | None, around: float | None, width: float, step: float) -> Sweep:
-    """Centres up to `width` to each side of `around`, as far as they are on the detector."""
+    """Centres up to `width` to each side of `around`, as far as a re-run could use them."""
     rows, last = range(settings.rows), settings.columns - 1
     if not (_FINEST_STEP <= step < math.inf and 0 <= width < math.inf):
         raise invalid(f"A sweep needs a width of 0 or more and a step of {_FINEST_STEP} or more.")
@@ -44,11 +45,25 @@ def plan_sweep(settings: ScanSettings, row: int | None, around: float | None, wi
     row = rows[len(rows) // 2] if row is None else row
     if row not in rows:
         raise invalid(f"The scan has the rows {rows[0]} to {rows[-1]}, so there is no row {row}.")
-    return Sweep(row=row, centers=tuple(abs(round(around + step * k, 2)) for k in range(-below, above + 1)))
+    centers = tuple(abs(round(round(around, 2) + step * k, 2)) for k in range(-below, above + 1))
+    return Sweep(row=row, centers=tuple(each for each in centers if _can_be_used(settings, each)) or centers)
+
+
+def _can_be_used(settings: ScanSettings, center: float) -> bool:
+    with contextlib.suppress(Problem):
+        check_axis(settings, center)
+        return True
+    return False
 
 
 def listed_sweep(row: int, setting: str, numbers: tuple[float, ...]) -> Sweep:
     return Sweep(row=row, centers=numbers) if setting == "center" else Sweep(row=row, setting=setting, values=numbers)
+
+
+def _label(sweep: Sweep, index: int) -> str:
+    """Rounded, unless two pictures would then share it."""
+    labels = [format(number, "07g" if sweep.setting else "07.2f") for number in sweep.numbers]
+    return labels[index] if labels.count(labels[index]) == 1 else f"{sweep.numbers[index]:017.12f}"
 
 
 def _contrast_of(image: NDArray[np.float32]) -> list[float]:
@@ -89,7 +104,7 @@ class Pictures:
             for first in range(0, len(image), _LINES):
                 levels[first : first + _LINES] = np.clip((image[first : first + _LINES] - black) * gain + 0.5, 0, 255)
             Image.fromarray(levels).save(
-                self._folder / f"{self._sweep.name}_{self._sweep.numbers[index]:{'07g' if is_own else '07.2f'}}.png",
+                self._folder / f"{self._sweep.name}_{_label(self._sweep, index)}.png",
                 compress_level=1,
                 compress_type=zlib.Z_RLE,  # Seeking repeats in noise takes longer, and makes files larger.
             )

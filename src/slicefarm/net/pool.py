@@ -32,7 +32,7 @@ from slicefarm.net.hedging import ON_UPLOAD
 
 KEEP_IDLE_S = 30.0
 SILENCE_S = 5.0
-_MOST_CHUNKED_BYTES = 1 << 30
+_MOST_CHUNKED_BYTES = 2 << 30
 """Only a proxy's answers come in chunks."""
 
 
@@ -129,6 +129,10 @@ class Pool:
                 content: Bytes = b""
             elif "Transfer-Encoding" in found:
                 content, _ = await connection.read_chunks(_MOST_CHUNKED_BYTES)
+                if len(content) > _MOST_CHUNKED_BYTES:
+                    raise ConnectionError("The answer has no Content-Length, and does not end")
+            elif method == "GET" and answer.status == 200 and "Content-Length" not in found:
+                raise ConnectionError("The answer has no Content-Length. Does a proxy speak only HTTP/1.0?")
             else:
                 content = await connection.read_exactly(int(found.get("Content-Length", 0)))
             if answer.keeps_alive and not connection.is_overdue:

@@ -86,9 +86,12 @@ class Archiver:
             nonlocal failure
             slots = {blob_name(slot, left[slot].digest): slot for slot in batch.slots}
             unwritten = [blob for blob in slots if blob not in inherited]
+            largest = max(map(size_in(scan), batch.slots))
             try:
-                await self._stores.write_to_archive(batch.writer, ArchiveRequest(scan.id, unwritten))
-                check = await self._stores.check_archive(batch.checker, ArchiveRequest(scan.id, list(slots)))
+                await self._stores.write_to_archive(batch.writer, ArchiveRequest(scan.id, unwritten, None, largest))
+                check = await self._stores.check_archive(
+                    batch.checker, ArchiveRequest(scan.id, [*slots], None, largest)
+                )
                 inherited.difference_update(check.copies)
                 if check.trouble:
                     raise unavailable(check.trouble)

@@ -163,7 +163,9 @@ class Scrubber:
         else:
             await self._term.settle()  # A deposed leader would write the description of a scan that is deleted.
         while (left or description) and scan.header.phase != "deleted":
-            check = await self._ask(entry, first_batch(left, size_in(scan)), description, may_skip=True)
+            batch = first_batch(left, size_in(scan))
+            largest_bytes = max(map(size_in(scan), batch), default=0)
+            check = await self._ask(entry, batch, description, may_skip=True, largest_bytes=largest_bytes)
             left, description = left[len(check.copies) :], None
             rotten.update(blob for blob in check.replaceable if blob.startswith("slices."))
             forbidden |= {blob: why for blob, why in check.forbidden.items() if blob not in rotten}
@@ -207,19 +209,25 @@ class Scrubber:
 
     async def collect_from_stores(self, scan: Stored, lost: list[str]) -> None:
         """They may have recomputed slices, frames that were sent again, or a backup."""
+        request = ArchiveRequest(scan.id, lost, None, max(map(size_in(scan), lost), default=0))
         for store in self._term.running_tier():
             with self._complaints.noting(f"Store {store} did not mend the archive"):
-                await self._stores.write_to_archive(store, ArchiveRequest(scan.id, lost))
+                await self._stores.write_to_archive(store, request)
 
     async def _ask(
-        self, entry: Entry, blobs: list[str], description: bytes | None = None, may_skip: bool = False
+        self,
+        entry: Entry,
+        blobs: list[str],
+        description: bytes | None = None,
+        may_skip: bool = False,
+        largest_bytes: float = 0,
     ) -> ArchiveCheck:
         """Raises a 503, and lists the scan as unreachable, if the archive cannot be read.
 
         With `may_skip`, blobs that the stores may not read are left to the caller.
         """
         try:
-            check = await self._ask_two(ArchiveRequest(entry.header.id, blobs, description))
+            check = await self._ask_two(ArchiveRequest(entry.header.id, blobs, description, largest_bytes))
             if check.forbidden and not may_skip:
                 raise unavailable(min(check.forbidden.values()))
         except Problem as problem:

@@ -31,6 +31,8 @@ _READ_EVERY_S, _READS_ALONE_HUNG_S = 5.0, 30.0
 """On a busy disk a read may wait long behind writes."""
 _SUSPECT_S = 0.05
 """After so slow a trial write, even a busy store tries one every second. Health then soon knows whether it lasts."""
+_TRIAL_PAGES = range(0, 8, 2)
+"""They lie apart, so that each is a write of its own. One alone would not meet a cap on writes a second."""
 _SAMPLE_FILE = "pulse"
 """A page of noise. Btrfs keeps a smaller file among its metadata, and so reads it from memory."""
 
@@ -101,8 +103,8 @@ class Pulse:
         self._trying_since = self._tried_at = self._clock()
         try:
             with tempfile.TemporaryFile(dir=self._folder) as file:  # It has no name, so a crash leaves nothing behind.
-                file.write(bytes(PAGE_BYTES))
-                file.flush()
+                for page in _TRIAL_PAGES:
+                    os.pwrite(file.fileno(), bytes(PAGE_BYTES), page * PAGE_BYTES)
                 os.fdatasync(file)
             self._trials_s.append(self._clock() - self._tried_at)
             self.note_written()

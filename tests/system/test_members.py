@@ -124,6 +124,18 @@ def test_a_ledger_member_moves_and_the_others_find_it_after_a_power_cut_with_the
     farm.run(random_scan())
 
 
+def test_a_ledger_member_moves_although_the_leader_has_the_new_file_already(growing):
+    (farm := growing(stores=2, coordinators=2)).wait_until_well()
+    farm.destroy("ledger-0")
+    farm.start("ledger-0")
+    for name in "coordinator-0", "coordinator-1":
+        farm.kill(name)
+        (argv := farm.nodes[name]["argv"])[argv.index("--config") + 1] = farm.toml
+        farm.restart(name)
+    farm.join("ledger-0")
+    farm.wait_until_well()
+
+
 def test_a_small_scan_and_its_slices_go_to_one_pair_of_stores_in_two_racks(growing):
     farm = growing(stores=5, racks=3)
     succeeds("simulate", "--cluster", farm.file, "--scan", "g/a", "--rows", 8, "--columns", 64, "--angles", 100)

@@ -84,7 +84,10 @@ class RollCaller:
             greeted = [name for name, since in able_since.items() if time.monotonic() - since > _GREETED_AFTER_S]
             voters = voters or len(config.ledgers)
             syncs_s = {name: status.sync_s for name, status in members.items() if status.sync_s}
-            self.latest = RollCall(self._name, coordinators, serving, voters, leads, greeted, list(members), syncs_s)
+            heard = {name for status in members.values() for name in status.hears}
+            self.latest = RollCall(
+                self._name, coordinators, serving, voters, leads, greeted, [*members], syncs_s, heard
+            )
             if farm:
                 farm.roll_called(self.latest)
             await asyncio.sleep(_EVERY_S)

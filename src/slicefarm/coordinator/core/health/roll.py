@@ -29,6 +29,8 @@ class RollCall:
     """The ledger's members that answered, whether or not they serve."""
     syncs_s: Mapping[str, float] = field(default_factory=dict)
     """How long their disks lately took."""
+    heard: Collection[str] = ()
+    """The ledger's members that another member hears, at the address that it has."""
 
     @property
     def has_a_better_leader(self) -> bool:

@@ -30,12 +30,9 @@ class Enrolling:
         return Members(nodes, sorted(self._catalog.changes.left))
 
     def entries_seen(self, entries: Sequence[Node]) -> None:
-        """In some node's file. By the time of a join, the leader's own may have the new entry already.
-
-        A member of the ledger moves only after `_check_ledgers`, which needs the leader to have its old entry.
-        """
+        """In some node's file. By the time of a join, the leader's own may have the new entry already."""
         known = {place_of(node): node for node in self._catalog.places.all}
-        if new := [node for node in entries if place_of(node) not in known and node.role != "ledger"]:
+        if new := [node for node in entries if place_of(node) not in known]:
             self._catalog.places = Nodes.of([*known.values(), *new])
             self._catalog.writes.append(Write({PLACES_KEY: msgspec.msgpack.encode(self._catalog.places)}))
 
@@ -49,7 +46,17 @@ class Enrolling:
             if node.uses_tls and not self._config.uses_tls:
                 raise _conflict(f"{node.name} would be the first node with TLS. Stop the cluster to turn that on.")
         moved = [old for node in new.all if (old := present.get(node.name)) and place_of(old) != place_of(node)]
-        self._check_ledgers(new, [node for node in moved if node.role == "ledger"], called)
+        # This leader's file may have a member's new entry, while the other members still call the old one.
+        waiting, void = (
+            {it.name: place_of(it) for it in new.ledgers if it.name not in called.ledgers},
+            self._catalog.changes.has_replaced,
+        )
+        stale = [
+            it
+            for it in self._catalog.places.ledgers
+            if waiting.get(it.name) not in (None, place_of(it)) and not void(it)
+        ]
+        self._check_ledgers(new, [*stale, *(node for node in moved if node.role == "ledger")], called)
         names = {node.name for node in new.all}
         self._change([*moved, *(node for node in self._catalog.places.all if node.name in names)], new)
         for node in new.all:
@@ -78,9 +85,11 @@ class Enrolling:
         if added := {node.name for node in new.ledgers} - names:
             raise _conflict(f"The ledger has no member {min(added)!r} to move. Stop the cluster to add members.")
         for node in moved:
-            if node.name in _proven(called).answering:
+            if node.name in (
+                _proven(called).answering if node in self._fleet.members.ledgers else _proven(called).heard
+            ):
                 raise Problem(409, "not_now", f"{node.name} still answers at {node.url}. Stop it there first.")
-            if moved[1:] or not names - {node.name} <= {*called.ledgers}:
+            if len({it.name for it in moved}) > 1 or not names - {node.name} <= {*called.ledgers}:
                 raise Problem(
                     409, "not_now", "A member of the ledger can move only while all the others stay and serve."
                 )

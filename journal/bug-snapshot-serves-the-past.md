@@ -22,4 +22,4 @@ also saves its mark before it confirms a write, so a crash cannot hide the last 
 - A node that has been away waits up to 2 s for another's call.
 - Each member that is called reads the stamps once a second. With SQLite each write takes one more sync, which concurrent writes share. Neither was timed.
 
-**Tests.** The last four of `tests/ledger/test_attendance.py`, and the last three of `tests/ledger/test_rollback.py`.
+**Tests.** The last four of `tests/ledger/test_attendance.py`, and those on snapshots, the operator's word and the saved mark in `tests/ledger/test_rollback.py`.

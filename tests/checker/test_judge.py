@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from checker.history import Copy, Declared, Exit, Fetch, History, Remains, Repair, Spared
+from checker.history import Audit, Copy, Declared, Exit, Fetch, History, Remains, Repair, Spared
 from checker.judge import CLUSTER_RULES, SCAN_RULES, judge
 from slicefarm.model.api import Absent, Publication
 from tests.checker import group_cases
@@ -126,6 +126,9 @@ BAD = [
     ("everything_finishes", good(feed=call(31, "publications", publications=FEED[:1]))),
     ("everything_finishes", good(row_0=call(32, "slice", 503, row=0))),
     ("everything_finishes", History([Declared(scan="g/s", rows=2, frames=FRAMES), call(1, "open", None)])),
+    ("stores_can_rebuild", audited(COPIES[:-2])),
+    ("two_copies", audited([*COPIES[:-2], Copy("a", "id", "declaration.0.x", "x")])),
+    ("two_copies", good(audit=Audit(at_s=40, copies=COPIES, series=["flats/0", "projections/7"]))),
     ("two_copies", audited(COPIES[1:])),
     ("two_copies", audited(COPIES[2:])),
     ("two_copies", audited([replace(COPIES[0], machine="b"), *COPIES[1:]])),

@@ -33,14 +33,13 @@ OPEN_BUGS = {
         ),
     ],
     "A re-run of a series can lose part of its recipe": [
-        Plain("test_series.py::test_a_reruns_volume_keeps_its_recipe_when_the_original_is_deleted"),
+        Plain("test_series.py::test_a_thin_reruns_volume_keeps_its_measured_angles_when_the_original_is_deleted"),
     ],
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
         Plain("test_centres.py::test_the_right_centre_is_used_if_the_search_has_found_it"),
         Plain("test_guesses.py::test_a_range_of_angles_is_not_stretched_over_a_scan_that_stopped_early"),
         Plain("test_guesses.py::test_a_first_angle_that_was_never_written_is_not_used"),
-        Plain("test_guesses.py::test_a_series_keeps_angles_that_are_a_little_uneven_or_is_refused"),
         Plain("test_guesses.py::test_no_frame_takes_the_angle_of_a_trigger_that_the_camera_ignored"),
         Plain("test_guesses.py::test_noise_of_six_times_the_contrast_does_not_hide_that_two_scans_of_a_stack_differ"),
         Plain("test_spoilt_scans.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
@@ -53,18 +52,10 @@ OPEN_BUGS = {
         Plain("test_spoilt_scans.py::test_the_tilt_of_a_wide_sample_with_pores_near_the_noise_is_a_finding"),
         Plain("test_spoilt_scans.py::test_wrong_angles_are_a_finding_behind_a_wide_dense_sample"),
     ],
-    "An upgrade can fail a scan": [
-        Plain("test_operating.py::test_an_upgrade_fails_no_scan_that_is_half_published"),
-    ],
-    "Room can stay taken": [
-        Plain("test_copies.py::test_a_scan_that_was_abandoned_a_day_ago_keeps_no_other_out"),
-        Plain("test_copies.py::test_a_deleted_scan_leaves_two_old_disks_by_itself"),
-    ],
     "The report can mislead": [
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
     ],
     "Accepted scans can be late": [
-        Plain("test_operating.py::test_an_upgrade_of_half_the_workers_makes_no_scan_late"),
         Plain(
             "test_long_runs.py::test_a_fast_series_on_four_shared_cores_keeps_up_at_the_least_stride_that_is_accepted"
         ),

@@ -16,6 +16,7 @@ from slicefarm.ledger.files import read_file
 from slicefarm.ledger.marks import Mark
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
 from slicefarm.model.errors import Problem
+from slicefarm.model.records import LOSS_KEY
 from slicefarm.net.calls import node_session, pool_of
 from slicefarm.net.handshake import VERSION_HEADER
 from tests.ledger.rig import TIMEOUT_S, eventually, everything, running_rig, write_records
@@ -472,3 +473,12 @@ async def test_a_write_to_a_lone_ledger_is_in_the_saved_mark_before_it_is_acknow
         async with nodes_of(rig) as (_, a, _):
             await write_records(a, "k", 2)
             assert read_file(tmp_path / "a" / MARK_FILE, dict[str, Mark])["a"].stamp == a.last_call[1]
+
+
+async def test_a_running_ledger_accepts_a_loss_at_once_and_not_at_some_later_restart(rig):
+    async with rig.caller() as ledger, asyncio.timeout(TIMEOUT_S):
+        await write_records(ledger, "k", 1)
+        (word := rig.data_dir(0) / ACCEPT_LOSS_FILE).touch()
+        while word.exists():
+            await asyncio.sleep(0.05)
+        assert (await eventually(lambda: ledger.transact(read=[LOSS_KEY]))).values

@@ -134,6 +134,7 @@ class SqliteLedger:
             while True:
                 await reserve.tend(lambda: reserve.keep(_RESERVE_BYTES))
                 await asyncio.sleep(_KEEP_ROOM_EVERY_S)
+                await loop.run_in_executor(thread, _heed_operator, database)
 
         reserve.make_room(MAX_BYTES)
         # The thread is joined before the database is closed.
@@ -160,8 +161,6 @@ def _open(data_dir: Path) -> _Database:
             _begin_generation(database, data_dir)
             if loss_accepted:
                 _accept_loss(database)
-                (data_dir / ACCEPT_LOSS_FILE).unlink()
-                log.warning("The operator has accepted any loss of data.")
             on_failure.pop_all()
     except (OSError, *_DAMAGE) as error:
         # SQLite's message quotes a damaged schema, which need not be text any more.
@@ -257,6 +256,20 @@ def _accept_loss(database: _Database) -> None:
         accepted = _CALLER.pack(database.last_stamp + 1, 0)
         _put(database, {LOSS_KEY.encode(): loss_record(), _CALLERS + ACCEPTER.encode(): accepted})
         database.execute("DELETE FROM alarm")
+    (database.data_dir / ACCEPT_LOSS_FILE).unlink()
+    log.warning("The operator has accepted any loss of data.")
+
+
+def _heed_operator(database: _Database) -> None:
+    """Only a start can rescue a damaged file, so the operator's word is then kept for that."""
+    with contextlib.suppress(OSError, *_DAMAGE):
+        if exists(database.data_dir / ACCEPT_LOSS_FILE):
+            database.is_checked = False
+            _check(database)
+            try:
+                _accept_loss(database)
+            finally:
+                database.is_checked = False  # A rollback leaves its sum of checksums wrong.
 
 
 def _save_lineage(database: _Database) -> None:

@@ -1,6 +1,6 @@
 # Some files' angles and axes were still guessed
 
-The project admitted the first two (A27). Models that tested input files from outside gave the others as leads. All gave wrong slices with status 0, but for the last.
+The project admitted the first two (A27). Models that tested input files from outside gave the others as leads. All gave wrong slices with status 0, but for the last two.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -11,10 +11,11 @@ The project admitted the first two (A27). Models that tested input files from ou
 | `--select` took other images of an ImageJ stack | `order` was ignored | It is followed |
 | Four labelled axes were read in the usual order | Labels counted only for three | One function finds the sides for any number |
 | A series that began after 100,000 degrees was refused | Its start kept all the turns | They are left out, as with measured angles |
+| So was one with an invalid NXtomo frame | Its windows counted only valid frames | One that has used up its angle keeps its place |
 
 **Failed attempts** for the first angle. Refusing every wide first step had refused sound files. Distances between running sums of the rows were too noisy. With 16 bins and a margin of two, 39% of 3,000 made-up cases were caught.
 With 64 bins, it catches 1,091 of the 1,209 in which the wrong view differs by more than the noise. It also refuses 164 of 3,000 sound files with such a first step, which then need `--trust-angles`. So the expected failure stays.
 
 **Cost.** A later time step with one step's plan opens the whole file too. A series with measured angles exports its frames one volume at a time.
 
-**Tests.** The last seven in `tests/sources/test_parts.py`.
+**Tests.** The last eight in `tests/sources/test_parts.py`, and the last in `tests/export/test_series.py`.

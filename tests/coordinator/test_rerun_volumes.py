@@ -52,6 +52,7 @@ def test_a_rerun_that_follows_without_a_pause_has_the_tail_of_its_last_volume():
     series = acquiring(stage := Stage(), range(WINDOW))
     rerun = stage.rerun("g/b", series, volumes=5)
     for number in range(1, 5):
+        stage.settle()
         stage.wait(1)
         send(stage, series, range(number * WINDOW, (number + 1) * WINDOW))
     stage.wait(0.3)

@@ -55,3 +55,20 @@ def test_a_four_dimensional_file_gives_the_same_volumes_either_way(client, clust
     export_frames(client, volume_name(scan, 2), third := tmp_path / "third.h5")
     succeeds("reconstruct", third, "--out", tmp_path / "third.npy")
     assert np.array_equal(np.load(tmp_path / "third.npy"), whole[2])
+
+
+def test_a_file_with_uneven_steps_gives_the_same_volumes_either_way(client, cluster_file, tmp_path):
+    across, scan = np.linspace(-1, 1, 32, dtype="f4"), random_scan().name
+    angles = np.arange(160) * 4.5 + 0.7 * np.sin(np.arange(160) / 5)
+    counts = (3e4 * np.exp(-np.array([line_integrals(seed_pod(0), it, across[::7], across) for it in angles]))).astype(
+        "u2"
+    )
+    counts[90:93] = 0
+    flats = np.full((2, 5, 32), 3e4, "u2")
+    file = dxchange(tmp_path / "series.h5", data=counts, data_white=flats, data_dark=None, theta=(angles, "deg"))
+    succeeds("reconstruct", file, "--out", tmp_path / "own.npy", "--window", 40)
+    for _ in range(2):
+        succeeds("submit", file, "--scan", scan, "--cluster", cluster_file, "--window", 40)
+    export_slices(client, scan, tmp_path / "all.npy")
+    assert_holds(tmp_path / "all.npy", np.load(tmp_path / "own.npy"))
+    np.testing.assert_allclose(client.recipe(volume_name(scan, 3)).settings.angles_deg, angles[120:])

@@ -254,3 +254,13 @@ def test_the_order_that_imagej_states_is_followed(tmp_path):
     tifffile.imwrite(stack := tmp_path / "a.tif", numbered(48), description=about, metadata=None)
     found = Read(stack, select="time=0,channel=1", angle_range=(0, 165), flat_value=99)
     np.testing.assert_array_equal(found.projections, numbered(48)[12:24])
+
+
+@pytest.mark.parametrize("is_retaken", [False, True])
+def test_an_invalid_frame_keeps_its_place_in_a_series_unless_it_was_taken_again(h5, is_retaken):
+    taken = np.r_[0:17, 17 - is_retaken : 36]
+    keys = np.where(np.arange(len(taken)) == 16, 3, 0)
+    found = Read(
+        nxtomo(h5, data=numbered(36)[taken], image_key=keys, angles=(taken * 15.0, "deg")), window=12, flat_value=99
+    )
+    np.testing.assert_array_equal(found.projections, numbered(36) * ((np.arange(36) != 16) | is_retaken)[:, None, None])

@@ -44,6 +44,7 @@ from slicefarm.sources.files.series import (
     LONG_FILE,
     as_series,
     chosen_projections,
+    counting_invalid_frames,
     in_places,
     one_volume,
     recorded_steps,
@@ -145,12 +146,14 @@ def assemble(
     as_taken = pairing.as_taken(reading)  # Re-runs and closing flats go by that order.
     series: dict[str, Any] = {}
     chosen = None
+    in_the_file = np.flatnonzero(is_projection)[present if len(reading.places) == len(present) else written]
     if choices.window:
-        numbers = np.sort(reading.places)
-        series, places, measured_deg = as_series(reading.degrees[as_taken], numbers, reading.planned, choices, notes)
+        degrees, marked = reading.degrees[as_taken], contents.invalid_before(in_the_file[as_taken])
+        numbers = counting_invalid_frames(degrees, np.sort(reading.places), marked)
+        planned = int(reading.planned + numbers[-1] - reading.places.max())
+        series, places, measured_deg = as_series(degrees, numbers, planned, choices, notes)
         series |= recorded_steps(own.series or {}, choices, places)
     elif is_picking:
-        in_the_file = np.flatnonzero(is_projection)[present if len(reading.places) == len(present) else written]
         chosen = in_the_file[as_taken[chosen_projections(reading.degrees[as_taken], recipe)]]
         moves = not choices.as_stored and _moves_beside(chosen, contents, pixel_size_um, notes)
         if moves or len(as_taken) > LONG_FILE:

@@ -171,6 +171,10 @@ class Contents:
         """Which frames are projections, if the file keeps them in one stack with other frames."""
         return None
 
+    def invalid_before(self, projections: NDArray[np.intp]) -> NDArray[np.intp]:
+        """For each of these, how many earlier frames are marked invalid."""
+        return np.zeros_like(projections)
+
     def lists_every_frame(self, angles: AngleList) -> bool:
         """Whether the format says that this list of its own has an angle for each of those frames."""
         return False

@@ -76,6 +76,9 @@ class KeyedFrames(Contents):
     def labels(self) -> NDArray[np.bool_] | None:
         return np.asarray(self._keys == _KEYS["projections"])
 
+    def invalid_before(self, projections: NDArray[np.intp]) -> NDArray[np.intp]:
+        return np.cumsum(self._keys == _INVALID)[self._keys == _KEYS["projections"]].take(projections, mode="clip")
+
     def lists_every_frame(self, angles: AngleList) -> bool:
         count = len(angles.values)
         return bool(self._keys.any()) and count in (len(self._keys), self._stored) and count != (self._keys == 0).sum()

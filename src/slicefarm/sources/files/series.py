@@ -61,6 +61,14 @@ def recorded_steps(recorded: Mapping[str, Any], choices: Choices, places: Indexe
     return {name: recorded.get(name, UNSET) for name in names if is_whole}
 
 
+def counting_invalid_frames(degrees: Degrees, numbers: Indexes, invalid_before: Indexes) -> Indexes:
+    """Those that have used up their angles keep their places in a window. Those that were taken again do not."""
+    if not np.ptp(invalid_before):
+        return numbers
+    passed = np.diff(_on_even_steps(degrees)[2] - numbers)
+    return np.asarray(numbers + np.r_[0, np.minimum(passed, np.diff(invalid_before)).clip(0).cumsum()])
+
+
 def as_series(
     degrees: Degrees, numbers: Indexes, planned: int, choices: Choices, notes: list[str]
 ) -> tuple[dict[str, Any], Indexes, list[float]]:

@@ -34,6 +34,7 @@ from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import claim_folder
 from slicefarm.ledger.joining import join, keep_stamped
 from slicefarm.model.config import ClusterConfig, Node, node_named
+from slicefarm.model.engines import version_at
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.roles import GREETING, Role, require_call
 from slicefarm.net.bodies import MAX_JSON_BYTES, Bodies
@@ -137,7 +138,7 @@ class _Coordinator:
             self._not_loading.set()
         log.info("Serving, with %d active scans.", len(catalog.open))
         farm, stores = (
-            Farm(self._config, catalog, self._engines[handshake_of(self._session).version], fence.term),
+            Farm(self._config, catalog, self._engines[version_at(handshake_of(self._session).version)], fence.term),
             Stores(self._session, self._config, "tier"),
         )
         term = Term(farm, fence, self._ledger, stores, self._loader.began_at)

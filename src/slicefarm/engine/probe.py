@@ -15,7 +15,6 @@ from slicefarm.model.old_formats import predates_sectors
 from slicefarm.model.processing import DEFAULT_TOLERANCE, FilterName
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import FRAME_KINDS, ScanSettings
-from slicefarm.model.versions import KNOWN
 
 PREVIOUS, OLDER = "fourier-7:34a151313a687b79", "fourier-6:34a151313a687b79"
 """The fingerprint of release 0.8.0, and that of 0.6.0 and 0.7.0."""
@@ -35,12 +34,12 @@ def keeps_bytes(engine: str, settings: ScanSettings, sweep: Sweep | None = None)
     return all(np.array_equal(without_jitter(some, period_deg), some) for some, period_deg in weighed)
 
 
-def fingerprints() -> dict[int, str]:
-    """Of every engine that this release runs, by the cluster version at which new scans get it."""
-    return {number: fingerprint(version=version) for number, version in VERSIONS.items()}
+def fingerprints() -> dict[str, str]:
+    """Of every engine that this release runs, by its version."""
+    return {version: fingerprint(version=version) for version in VERSIONS.values()}
 
 
-def fingerprint(instruction_set: str | None = None, version: str = VERSIONS[KNOWN.newest]) -> str:
+def fingerprint(instruction_set: str | None = None, version: str = VERSIONS[max(VERSIONS)]) -> str:
     """The engine's version and the digest of the probe's slices."""
     angles_deg = tuple(index * index * 1.7 - 100 for index in range(ANGLES))
     # Scrambled by hand, because numpy does not promise to keep its random streams.

@@ -17,8 +17,12 @@ class AsIn08(AsIn09, frozen=True):
 
 
 VERSIONS = {4: "fourier-6", 5: "fourier-7", 6: "fourier-8", 7: "fourier-9"}
-"""By the cluster version at which new scans get them. Anything that changes a slice's bytes needs a new one."""
+"""By the cluster version from which new scans get them. Anything that changes a slice's bytes needs a new one."""
 _CLASSES = {"fourier-6": AsIn08, "fourier-7": AsIn08, "fourier-8": AsIn09}
+
+
+def version_at(cluster_version: int) -> str:
+    return VERSIONS[max(number for number in VERSIONS if number <= cluster_version)]
 
 
 def version_in(fingerprint: str) -> str:

@@ -5,7 +5,6 @@ import logging
 from collections.abc import Awaitable, Callable
 
 from slicefarm import engine
-from slicefarm.model.engines import version_in
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import wait_until_set
 
@@ -52,7 +51,7 @@ class OwnTest:
             await asyncio.sleep(_EVERY_S)
 
     async def _fingerprint(self) -> None:
-        self.engines = {version_in(each): each for each in (await asyncio.to_thread(engine.fingerprints)).values()}
+        self.engines = await asyncio.to_thread(engine.fingerprints)
 
     async def _runs(self, test: Callable[[], Awaitable[None]]) -> bool:
         try:

@@ -11,6 +11,7 @@ from slicefarm.coordinator.core.fleet import LEASE_S
 from slicefarm.coordinator.term import Term
 from slicefarm.ledger.joining import raise_version
 from slicefarm.model.config import Node
+from slicefarm.model.engines import version_at
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.versions import NodeVersion, Versions
 from slicefarm.net.calls import greet, handshake_of
@@ -41,7 +42,7 @@ async def finalize(term: Term, _: web.Request) -> web.Response:
         raise unavailable("This coordinator has just taken over, and may not have heard from every worker yet.")
     engines = await asyncio.to_thread(engine.fingerprints)
     handshake_of(term.stores.session).learn(version := await raise_version(term.ledger, found.newest))
-    term.farm.staffing.engine = engines[version]
+    term.farm.staffing.engine = engines[version_at(version)]
     if version > found.version:
         log.info("The cluster has version %d now.", version, extra={"event": "finalized", "version": version})
         await _survey(term)  # Its greetings tell the other nodes.

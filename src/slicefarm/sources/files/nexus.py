@@ -77,7 +77,8 @@ class KeyedFrames(Contents):
         return np.asarray(self._keys == _KEYS["projections"])
 
     def invalid_before(self, projections: NDArray[np.intp]) -> NDArray[np.intp]:
-        return np.cumsum(self._keys == _INVALID)[self._keys == _KEYS["projections"]].take(projections, mode="clip")
+        counts = np.cumsum(self._keys == _INVALID)[self._keys == _KEYS["projections"]]
+        return np.asarray(counts.take(projections, mode="clip"))
 
     def lists_every_frame(self, angles: AngleList) -> bool:
         count = len(angles.values)

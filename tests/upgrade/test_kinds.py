@@ -18,7 +18,7 @@ from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.model.versions import KNOWN
 from tests.system.farm import scan_path
 from tests.upgrade.test_released_data import assert_holds, reopened
-from tests.upgrade.write_kinds import KINDS, answers, finish, idle, names, scan_of
+from tests.upgrade.write_kinds import KINDS, answers, finish, idle, names, scan_of, series_of
 from tests.waiting import eventually
 
 
@@ -62,16 +62,19 @@ def has_layers(blobs):
     return any(magic == STRIPS_MAGIC and blocks > 1 for magic, blocks, _ in map(HEADER.unpack_from, blobs))
 
 
-@pytest.mark.parametrize("releases", ["0.4.0", "0.5.0", "0.4.0-0.5.0", "0.6.0", "0.7.0", "0.8.0"])
+@pytest.mark.parametrize("releases", ["0.4.0", "0.5.0", "0.4.0-0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0"])
 def test_answers_last_through_an_interrupted_upgrade_and_two_restarts(tmp_path, releases):
     (fixture,) = Path(__file__).parent.glob(f"kinds-{releases}.*")
     shutil.unpack_archive(fixture, folder := tmp_path / "cluster")
     released = json.loads((folder / "answers.json").read_text())
-    if releases >= "0.6.0":
+    if "0.6.0" <= releases <= "0.8.0":
         assert has_layers(copy.read_bytes() for copy in copies_in(folder / "store-0") if "slices" in copy.name)
         assert has_layers(file.read_bytes() for file in folder.glob("archive/*/slices.*"))
-    kill_while_upgrading(folder)
+    if not (needs_finalising := releases >= "0.9.0"):
+        kill_while_upgrading(folder)
     with reopened(folder) as farm:
+        if needs_finalising:
+            eventually(lambda: farm.ask("POST", "/v1/cluster/finalize").ok)
         found = all_answers(farm)
         assert found.keys() == released.keys()
         for name, told in released.items():
@@ -82,6 +85,12 @@ def test_answers_last_through_an_interrupted_upgrade_and_two_restarts(tmp_path, 
                 recipe = found[scan.name]["recipe"]["settings"]
                 scan.settings.update(tolerance=recipe["tolerance"], slice_width=recipe["slice_width"])
             finish(farm, scan)
+        if (series := series_of("unfinished")).name in released:
+            finish(farm, series)
+            assert (
+                answers(farm, f"{series.name}/volumes/2")["slices"]
+                == released["complete/series"]["volumes"]["2"]["slices"]
+            )
         first = all_answers(farm)
         assert first["unfinished/zeros"]["recipe"]["settings"]["skip_projections"] == [3, 7]
         idle(farm)

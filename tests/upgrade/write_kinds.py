@@ -2,11 +2,12 @@
 
 python -m tests.upgrade.write_kinds OUT.tar.xz PATH/TO/slicefarm [PATH/TO/A/LATER/slicefarm]
 
-From 0.6.0 on, the workers ran with their release's `checker/lab/errors` and CHECKER_LAYERS, so that some slices are in
-layers. The fixtures up to 0.6.0 have no wide scans.
+From 0.6.0 to 0.8.0, the workers ran with their release's `checker/lab/errors` and CHECKER_LAYERS, so that some slices
+are in layers. The fixtures up to 0.6.0 have no wide scans, and those up to 0.8.0 no series.
 """
 
 import contextlib
+import dataclasses
 import hashlib
 import json
 import subprocess
@@ -17,6 +18,7 @@ from pathlib import Path
 
 import numpy as np
 
+from tests.system import test_series
 from tests.system.farm import Farm, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_reruns import rerun
@@ -42,6 +44,10 @@ def scan_of(kind, state):
     return scan
 
 
+def series_of(state):
+    return dataclasses.replace(test_series.random_series(36, max_projections=36), name=f"{state}/series")
+
+
 def finish(farm, scan):
     farm.ingest = farm.declare(scan).json()["ingest"]
     farm.send(scan, scan.slots)
@@ -53,6 +59,11 @@ def answers(farm, name):
     path = scan_path(name)
     status, recipe = farm.get(path).json(), farm.get(f"{path}/recipe").json()
     del status["time_left_s"], recipe["software"]
+    if "window" in recipe["settings"]:
+        volumes = {str(k): answers(farm, f"{name}/volumes/{k}") for k in range(status["final_volumes"])}
+        for volume in volumes.values():
+            del volume["status"]["archive"]
+        return {"status": status, "recipe": recipe, "slices": [], "volumes": volumes}
     slices = [farm.slice(name, row) for row in range(status["final_slices"])]
     return {
         "status": status,
@@ -89,6 +100,20 @@ def leave_scans(farm):
     eventually(lambda: all(farm.status(scan_of(kind, "resumed"))["state"] == "stalled" for kind in KINDS))
 
 
+def leave_series(farm):
+    for state in ("complete", "archived"):
+        finish(farm, series_of(state))
+    archive(farm, series_of("archived"))
+    assert rerun(farm, series_of("complete"), stride=8).ok
+    eventually(lambda: farm.get(scan_path("complete/series-again")).json()["state"] == "complete")
+    for state in ("cancelled", "unfinished"):
+        farm.open(series := series_of(state))
+        farm.send(series, series.slots[:-1])
+        eventually(lambda series=series: farm.status(series)["final_volumes"] == 2)
+    farm.ask("POST", scan_path("cancelled/series") + "/cancel")
+    eventually(lambda: farm.status(series)["state"] == "stalled")
+
+
 @contextlib.contextmanager
 def running(command, folder):
     flags = ["--dir", folder, "--workers", "1", "--stores", "2", "--archive-dir", folder / "archive"]
@@ -106,6 +131,7 @@ def main(out, first, *later):
     with tempfile.TemporaryDirectory() as temporary, tarfile.open(out, "w:xz", preset=9) as fixture:
         with running(first, folder := Path(temporary)) as farm:
             leave_scans(farm)
+            leave_series(farm)
             told = {name: answers(farm, name) for name in names(farm)}
         for command in later:
             with running(command, folder) as farm:

@@ -7,6 +7,7 @@ import signal
 import msgspec
 import numpy as np
 import psutil
+import pytest
 
 from benchmarks.phantoms import Phantom
 from tests.system.farm import scan_path
@@ -16,11 +17,12 @@ from tests.system.test_series import begin, random_series, send, volume
 from tests.waiting import eventually
 
 
-def begun(farm):
-    phantom = Phantom(rows=20, angles_deg=np.arange(400) * 0.45, off_middle=5.3, photons=3000)
+def begun(farm, off_middle=5.3, withheld=CLOSING):
+    phantom = Phantom(rows=20, angles_deg=np.arange(400) * 0.45, off_middle=off_middle, photons=3000)
     farm.open(scan := Searched(random_scan().name, msgspec.to_builtins(phantom.settings(**ORDINARY)), phantom.frames()))
-    farm.send(scan, [slot for slot in scan.slots if slot not in CLOSING])
-    eventually(lambda: farm.total("updates") >= scan.updates)
+    farm.send(scan, [slot for slot in scan.slots if slot not in withheld])
+    sent = 1 - sum(kind == "projections" for kind, _ in withheld) / 400
+    eventually(lambda: farm.total("updates") >= sent * scan.updates)
     return scan
 
 
@@ -47,14 +49,25 @@ def test_forks_give_previews_and_the_bytes_of_reconstruct_and_then_let_the_sums_
     eventually(lambda: not summing(farm))
 
 
-def test_a_worker_and_its_forks_end_together_and_another_takes_their_rows(start_farm):
-    scan = begun(farm := start_farm(workers=2, worker_cores=2, task_rows=4))
+@pytest.mark.parametrize(("off_middle", "projections"), [(5.3, 400), (30, 200)])
+def test_a_worker_and_its_forks_end_together_and_another_takes_their_rows(start_farm, off_middle, projections):
+    """The second centre needs the exact pass. The forks let their sums go once it is found, so one dies before."""
+    withheld = [*(("projections", index) for index in range(projections, 400)), *CLOSING]
+    scan = begun(farm := start_farm(workers=2, worker_cores=2, task_rows=4), off_middle, withheld)
     fork = summing(farm)[0]
     family = [fork.parent(), *fork.parent().children()]
     os.kill(fork.pid, signal.SIGKILL)
-    farm.send(scan, CLOSING)
+    farm.send(scan, withheld)
     farm.check(scan)
     eventually(lambda: all(map(has_ended, family)))
+
+
+def test_another_worker_takes_the_rows_of_one_that_dies_while_they_await_the_exact_pass(start_farm):
+    scan = begun(farm := start_farm(workers=2, worker_cores=2, task_rows=4), off_middle=30)
+    eventually(lambda: not summing(farm))
+    farm.kill(max(farm.cluster()["workers"], key=lambda worker: worker["leased_rows"])["name"])
+    farm.send(scan, CLOSING)
+    farm.check(scan)
 
 
 def test_brief_volumes_leave_their_forks_whole_and_with_no_early_parts(start_farm):

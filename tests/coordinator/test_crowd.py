@@ -30,4 +30,9 @@ def test_a_crowd_reports_less_often_out_of_step_and_twice_before_it_is_given_up_
     workers = [worker for worker in fleet.workers.values() if bool(worker.leases) == have_leases]
     assert 2 * HEARTBEAT_S < min(map(fleet.hold_of, workers)) < max(map(fleet.hold_of, workers))
     for worker in workers:
-        assert 2 * fleet.hold_of(worker) < worker.lost_s - worker.heard_s < (1.001 if have_leases else 1.41) * LEASE_S
+        assert 2 * fleet.hold_of(worker) < worker.lost_s - worker.heard_s < 1.001 * LEASE_S
+
+
+def test_a_crowd_reports_less_often_out_of_step_and_twice_within_a_lease():
+    holds = holds_s(Stage(workers=2000))
+    assert 2 * HEARTBEAT_S < min(holds) < max(holds) < LEASE_S / 2

@@ -284,7 +284,6 @@ def test_a_crowd_joins_in_two_writes_and_its_loss_fits_a_line():
     stage.wait(0.2)
     assert sum(ROSTER_KEY in write.put for write in stage.farm.catalog.writes) == 2
     stage.workers = {"w0": {}}
-    stage.wait(0.6)  # They were idle, so they reported less often.
     assert stage.codes() == ["worker_down"]
     assert judge(stage.farm, "c").summary.startswith(
         "Nothing is heard from 999 workers (w1, w10, w100, w101, w102, ...)."

@@ -35,7 +35,7 @@ STORE_LOST_S = 3.0
 """After this long its copies of running scans are made again elsewhere. Others wait for `repair_after_s`."""
 _FORGET_WORKER_S = 120.0
 _BUSY_REPORTS_PER_S, _IDLE_REPORTS_PER_S = 400, 100
-_LONGEST_HOLD_S, _LONGEST_IDLE_HOLD_S = 1.0, 1.4
+_LONGEST_HOLD_S, _LONGEST_IDLE_HOLD_S = 1.0, 1.2
 """In a crowd, reports are held for longer, but well inside a lease. News ends a hold at once."""
 _CROWDING_S, _FEW_BYTES, _LEAST_CROWDING = 0.8, 4e6, 1.1
 _GATHERING_S = 1.5
@@ -245,8 +245,8 @@ class Fleet:
         self.meters.worker_reported(worker.report, report)
         worker.is_starved = 2 * (report.usage.starved_s - worker.report.usage.starved_s) > self.now_s - worker.heard_s
         worker.report, worker.heard_s = report, self.now_s
-        worker.due_s, worker.is_silent = self.now_s + (hold_s := self.hold_of(worker)), False
-        worker.lost_s = self.now_s + LEASE_S * max(1, hold_s / _LONGEST_HOLD_S)
+        worker.due_s, worker.is_silent = self.now_s + self.hold_of(worker), False
+        worker.lost_s = self.now_s + LEASE_S
         return worker
 
     def store_reported(self, report: StoreReport) -> bool:

@@ -33,8 +33,8 @@ class BusyStage(Stage):
     def stream(self, name, settings, fps=None, flats_last=False):
         return self.begin(self.accept(name, settings), fps, flats_last)
 
-    def begin(self, scan, fps=None, flats_last=False):
-        slots = sorted(scan.unsaved, key=lambda slot: flats_last and slot.startswith("flats"))
+    def begin(self, scan, fps=None, flats_last=False, last=None):
+        slots = sorted(scan.unsaved, key=lambda slot: slot == last or (flats_last and slot.startswith("flats")))
         self._streams[scan] = slots, self.farm.fleet.now_s, fps or scan.settings.fps
         return scan
 

@@ -5,6 +5,7 @@ import pytest
 from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.model.messages.work import Progress
 from slicefarm.model.messages.workers import Usage
+from slicefarm.model.errors import Problem
 from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import Stage, kestrel, settings
 
@@ -195,6 +196,16 @@ def test_of_two_workers_one_that_reports_but_never_finishes_is_backed_up():
         stage.result("w0", scan, row)
     stage.wait(4)
     assert stage.rows("w0") == sorted(scan.unpublished) != []
+
+
+def test_a_worker_that_never_finishes_keeps_its_rows_until_its_backup_has_caught_up():
+    stage = Stage()
+    stage.save(scan := stage.accept("g/a", settings(rows=32)))
+    stage.progress = {"w0": 99, "w1": 100}
+    for row in stage.rows("w0"):
+        stage.result("w0", scan, row)
+    stage.wait(4)
+    assert stage.rows("w0") == stage.rows("w1") == sorted(scan.unpublished) != []
 
 
 @pytest.mark.parametrize(("rows_a_tick", "most_backed_up"), [(100, 0), (5, 200)])
@@ -389,6 +400,26 @@ def test_a_choked_worker_is_not_shunned_if_earlier_scans_need_the_others_memory(
     assert stage.rows(choked) and not scan.pacing.shunned_s
 
 
+def test_a_choked_worker_is_shunned_only_once_the_other_takes_its_rows_and_no_scan_is_held_up_by_that():
+    stage = BusyStage(2, gups=0.05)
+    stage.stream("g/a", settings(1, 256, 150, fps=15))
+    stage.run(1)
+    (full,) = [name for name in stage.workers if stage.rows(name)]
+    (choked,) = stage.workers.keys() - {full}
+    stage.workers[full]["memory_gb"], stage.returning[choked] = 0.001, 1e-9
+    stage.run(0.2)
+    scan = stage.stream("h/b", settings(8, 256, 300, fps=300))
+    stage.run(0.1)
+    own = set(stage.rows(choked))
+    for _ in range(60):
+        was_shunned = bool(scan.pacing.shunned_s)
+        stage.run(0.1)
+        kept, taken = ({r for t in stage.tasks(w) if t.scan_id == scan.id for r in t.rows} for w in (choked, full))
+        assert own and kept == own and (was_shunned or taken & own or not scan.pacing.shunned_s)
+    stage.run(20)
+    assert stage.tails_s["g/a"] < 2 and stage.tails_s["h/b"] < 12
+
+
 def test_a_fast_senders_surplus_that_waits_for_a_later_scan_makes_no_worker_late():
     stage = BusyStage(3, gups=0.02)
     fast = stage.accept("g/fast", settings(36, 256, 1200, fps=2, flats_last=False))
@@ -416,3 +447,22 @@ def test_a_stream_of_tiny_scans_is_computed_once():
         stage.run(0.1)
     stage.run(5)
     assert (len(stage.tails_s), stage.backups) == (100, 0)
+
+
+@pytest.mark.parametrize(("rows", "angles"), [(36, 600), (39, 720)])
+def test_a_scan_that_one_resent_frame_would_make_late_is_refused(rows, angles):
+    stage = BusyStage(3, gups=0.02)
+    with pytest.raises(Problem, match="a frame that comes last"):
+        stage.accept("g/a", settings(rows, 256, angles, fps=15, deadline_s=15))
+    scan = stage.begin(stage.accept("g/a", settings(rows, 256, angles, fps=15)), last="projections/0")
+    stage.run(120)
+    assert stage.tails_s["g/a"] > 15
+
+
+def test_a_worker_that_turns_three_times_slower_is_relieved_in_time_although_the_computing_fills_the_deadline():
+    stage = BusyStage(3, gups=0.02)
+    stage.stream("g/a", settings(39, 256, 300, fps=30, deadline_s=15))
+    stage.run(1)
+    stage.computing[max(stage.workers, key=lambda name: len(stage.rows(name)))] = 1 / 3
+    stage.run(60)
+    assert stage.tails_s["g/a"] < 15 and stage.backups

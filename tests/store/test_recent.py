@@ -59,6 +59,16 @@ def test_all_of_many_thousand_frames_are_found():
     assert len(given(recent, names)) == len(names)
 
 
+@pytest.mark.parametrize(("columns", "memory_bytes", "entry_bytes"), [(50, 10_000, 512), (2000, 400_000, 0)])
+def test_frames_and_their_entries_fill_over_four_fifths_of_the_memory(columns, memory_bytes, entry_bytes):
+    recent, pixels = RecentFrames(memory_bytes), np.random.default_rng(0).poisson(900, (11, columns)).astype(np.uint16)
+    blobs = {name: bytes(pack_frame(name, pixels.data, (columns, 2))) for name in NAMES}
+    for name, blob in blobs.items():
+        recent.keep("5c", {name: blob})
+    _, lacking = recent.gather(BandRequest("5c", NAMES, (columns, 2), ROWS.start, len(ROWS)))
+    assert 0.8 * memory_bytes < sum(len(blobs[name]) + entry_bytes for name in NAMES[lacking:]) <= memory_bytes
+
+
 def test_a_frame_counts_as_all_of_the_buffer_that_it_keeps():
     (recent := RecentFrames(10_000)).keep("5c", {NAMES[0]: memoryview(BLOBS[NAMES[0]] + bytes(10_000))[:-10_000]})
     assert not given(recent)

@@ -28,6 +28,8 @@ BATCHES = (1, 9)
 AGAIN_S = 0.5
 EARLY_SCANS = 3
 EARLY_SECONDS = 8.0
+EARLY_LOAD = 0.8
+"""Of what starved stores were seen to save. They must refuse scans whose frames would outrun them for long."""
 RUSH_S = 100.0
 """Long enough that accepting everything would miss the deadline."""
 AFTER_S = 20.0
@@ -70,7 +72,6 @@ async def run_overload(client: Client, gups: float | None, starved_stores: bool 
     """Returns the updates a second that the cluster can do without one of its machines."""
     rng, history = random.Random(0), client.history
     template = noisy_scan("", seed=0, shape=SHAPE if gups else FAST_SHAPE, seconds=2 if gups else FAST_SECONDS)
-    slow = dataclasses.replace(template, fps=len(template.frames) / EARLY_SECONDS)
     accepted: list[Scan] = []
 
     async def send(name: str, like: Scan = template) -> bool:
@@ -94,6 +95,8 @@ async def run_overload(client: Client, gups: float | None, starved_stores: bool 
             # Starved stores need about 45 s for the large batch, which leaves no room to lose one of them.
             large_s = await time_batch(history, send, BATCHES[1], must_fit=not starved_stores)
             scan_s, left = (large_s - small_s) / (BATCHES[1] - BATCHES[0]), 2 / 3
+        early_s = max(EARLY_SECONDS, starved_stores * EARLY_SCANS * scan_s / EARLY_LOAD)
+        slow = dataclasses.replace(template, fps=len(template.frames) / early_s)
         await offer(slow, "alone", EARLY_SCANS, every_s=0.2)
         hot_reader = asyncio.create_task(browse(client, accepted, rng, per_s=200 if gups else 20))
         await asyncio.gather(

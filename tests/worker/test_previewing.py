@@ -1,4 +1,5 @@
 import asyncio
+import itertools
 import math
 import types
 
@@ -7,9 +8,11 @@ import pytest
 
 from slicefarm.blobs.bands import pack_frame
 from slicefarm.model.config import WorkerSettings
+from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import ScanNews, StandIns, WorkerOrders
 from slicefarm.model.records import Record
 from slicefarm.net.loops import Bell
+from slicefarm.worker import previewing
 from slicefarm.worker.conveyor import Conveyor
 from slicefarm.worker.previewing import Previewer
 from slicefarm.worker.witness import Witness
@@ -24,16 +27,18 @@ ROWS = range(24, 40)
 class Surroundings:
     """A fetcher, a returner and a leader, which count the frames that sketches hold."""
 
-    def __init__(self, memory_bytes, bytes_per_s=math.inf):
+    def __init__(self, memory_bytes, bytes_per_s=math.inf, earlier_frames=0, cores=64):
         self.held_bytes = self.most_bytes = 0
         self.previews, self.news, conveyor = [], Bell(), Conveyor(WorkerSettings())
         frames, wanted = [(position, Record("d", ())) for position in range(150)], [(row, 32) for row in ROWS]
         news = ScanNews(
             "a", SCAN, frames, 0, [], [], wanted, stand_ins=StandIns(1, "", {}), sketching_bytes_per_s=bytes_per_s
         )
-        conveyor.orders_received(WorkerOrders("term", [], [news], []))
+        earlier = ScanNews("e", SCAN, [(n, Record("d", ())) for n in range(earlier_frames)], 0, [], [], [])
+        conveyor.orders_received(WorkerOrders("term", [task := Task("e", 0, 1)], [earlier, news], []))
+        self.conveyor, self.earlier = conveyor, conveyor.jobs[task]
         computer = types.SimpleNamespace(witness=Witness())
-        self.previewer = Previewer(conveyor, self, computer, self, self, 64, memory_bytes, lambda *_: None)
+        self.previewer = Previewer(conveyor, self, computer, self, self, cores, memory_bytes, lambda *_: None)
 
     async def fetch(self, scan, rows, positions):
         self.held_bytes += len(positions) * len(rows) * SCAN.row_bytes
@@ -72,3 +77,19 @@ async def test_a_sketch_that_cannot_fit_is_not_begun():
 async def test_a_sketch_waits_until_the_one_before_has_paid_for_the_link():
     await (around := Surroundings(1e9, bytes_per_s=100)).run_until(1)
     assert len(around.previews) == 1
+
+
+@pytest.mark.parametrize(("frames", "computing", "made"), [(SCAN.frames, 1, 2), (SCAN.frames, 0, 3), (100, 1, 3)])
+async def test_previews_take_the_cores_from_an_earlier_scans_tail_for_only_a_moment(
+    monkeypatch, frames, computing, made
+):
+    monkeypatch.setattr(previewing, "thread_time", itertools.count(step=0.3).__next__)
+    around = Surroundings(1e9, earlier_frames=frames, cores=1)
+    later = around.conveyor.scans["a"]
+    around.earlier.computing, later.to_preview = computing, dict.fromkeys(ROWS[:3], 32)
+    await around.run_until(made)
+    assert len(around.previews) == made
+    around.conveyor.task_failed(around.earlier.task)
+    later.to_preview[ROWS[-1]] = 32
+    await around.run_until(made + 1)
+    assert around.previews[-1].row == ROWS[-1]

@@ -33,6 +33,7 @@ from slicefarm.model.messages.work import Preview, Task
 from slicefarm.model.messages.workers import StandIns
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
 from slicefarm.model.sectors import in_sectors, with_found_center
+from slicefarm.model.segments import outer_id
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import Bell
@@ -49,6 +50,8 @@ log = logging.getLogger(__name__)
 
 _SHARE, _BURST_S = 0.25, 3.0
 """Of the cores. What was not used in the last seconds may be used at once, as for an overview."""
+_LENT_SHARE, _LENT_S = 1 / 64, 0.5
+"""Of cores that an earlier scan needs in its tail, and how much of that at once. No forecast has previews."""
 _LEAST_ANGLES, _ANGLES_A_PIXEL, _MOST_FETCHED_ANGLES = 256, 2, 128
 _USUAL_LAG_S, _LAGGING_SHARE = 2.0, 0.2
 """A sum that is behind by more than both is helped out with a sketch."""
@@ -149,6 +152,7 @@ class Previewer:
         self._under_way: dict[tuple[str, int], tuple[asyncio.Task[None], Job[Pixels] | None]] = {}
         self._room, self._lanes = Room(memory_bytes), asyncio.Semaphore(cores)
         self._cores_paid_at_s = self._link_paid_at_s = 0.0
+        self._tails_paid_at_s = -math.inf
         self._fetching = asyncio.Lock()
         """Projections that are not staged cost the stores a read each, so one sketch at a time may fetch them."""
 
@@ -164,7 +168,8 @@ class Previewer:
         for task, job in self._under_way.values():
             if job and not self._conveyor.holds(job):
                 task.cancel()
-        wanted = ((scan, row) for scan in self._conveyor.scans.values() for row in scan.to_preview)
+        scans = (scan for scan in self._conveyor.scans.values() if scan.to_preview and not self._gives_way(scan))
+        wanted = ((scan, row) for scan in scans for row in scan.to_preview)
         new = ((scan, row) for scan, row in wanted if (scan.id, row) not in self._under_way)
         for scan, row in list(itertools.islice(new, _MOST_AT_ONCE - len(self._under_way))):
             jobs = (job for job in self._conveyor.jobs.values() if job.scan is scan and row in job.task.rows)
@@ -172,6 +177,20 @@ class Previewer:
             task = previews.create_task(self._answer(scan, row, scan.to_preview[row], job))
             task.add_done_callback(lambda _: news.ring())
             self._under_way[scan.id, row] = task, job
+
+    def _tails_before(self, scan: KnownScan) -> list[Job[Pixels]]:
+        """The jobs of earlier scans that have all their frames."""
+        jobs = itertools.takewhile(lambda job: outer_id(job.scan.id) != outer_id(scan.id), self._conveyor.jobs.values())
+        return [job for job in jobs if not job.scan.left_s]
+
+    def _gives_way(self, scan: KnownScan) -> bool:
+        return time.monotonic() < self._tails_paid_at_s and bool(self._tails_before(scan))
+
+    def _delays_a_tail(self, scan: KnownScan) -> bool:
+        """Just now. One that waits for the link leaves cores to spare."""
+        jobs = self._tails_before(scan)
+        packing = sum(each.job in jobs and not each.slices for each in self._conveyor.returns)
+        return packing >= self._cores or any(job.computing for job in jobs)
 
     async def _answer(self, scan: KnownScan, row: int, size: int, job: Job[Pixels] | None) -> None:
         with self._complaints.noting("Cannot make a preview", Exception):
@@ -214,6 +233,9 @@ class Previewer:
             return None
         async with self._lanes:
             await asyncio.sleep(max(0, self._cores_paid_at_s - time.monotonic()))
+            if self._gives_way(order.scan):
+                return None
+            delays_a_tail = self._delays_a_tail(order.scan)
             try:
                 packed, projections, busy_s = await asyncio.to_thread(pack, make)
             except OSError as error:
@@ -222,6 +244,9 @@ class Previewer:
                 raise
             paid_at_s = max(self._cores_paid_at_s, time.monotonic() - _BURST_S)
             self._cores_paid_at_s = paid_at_s + busy_s / self._cores / _SHARE
+            if delays_a_tail:
+                paid_at_s = max(self._tails_paid_at_s, time.monotonic() - _LENT_S / _LENT_SHARE)
+                self._tails_paid_at_s = paid_at_s + busy_s / self._cores / _LENT_SHARE
         return packed, projections
 
     async def _takes_its_turn(self, order: _Order, frames: int) -> bool:

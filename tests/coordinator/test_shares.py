@@ -94,3 +94,19 @@ def test_among_others_a_long_job_needs_a_deadline_that_its_share_can_meet():
     stage.finish(stage.accept("other/earlier", settings()))
     assert refusal(stage, "hog/long", kestrel(deadline_s=310))["resource"] == "share"
     assert stage.accept("hog/long", kestrel(deadline_s=600))
+
+
+def test_a_group_whose_stalled_scans_resume_beyond_its_share_keeps_no_other_out(monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.core.admitting.admission.MAX_ACTIVE_SCANS", 6)
+    stage, tiny = Stage(), settings(1, 16, 180, fps=1)
+    stage.accept("other/first", tiny)
+    paused = [stage.accept(f"b/{number}", tiny) for number in range(3)]
+    stage.wait(16)
+    for number in range(3, 6):
+        stage.accept(f"b/{number}", tiny)
+    for scan in paused:
+        stage.save(scan, ["flats/0"])
+    assert len(stage.farm.catalog.active()) == 6 and refusal(stage, "b/6", tiny)
+    for group in "cde":
+        stage.accept(f"{group}/a", tiny)
+    assert refusal(stage, "f/a", tiny)["resource"] == "scans"

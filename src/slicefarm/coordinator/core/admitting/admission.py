@@ -4,6 +4,7 @@ Once several groups use the cluster, a scan must also leave room for the others:
 """
 
 import math
+from collections import Counter
 from collections.abc import Mapping
 
 from slicefarm.blobs.format import HUGE_BYTES
@@ -140,7 +141,7 @@ class Admission:
     ) -> Place:
         if not (workers := self._workers(scan)):
             raise _refusal("compute", "No worker is running, or all are being drained.", (1, 0, "workers"))
-        if (running := len(_rivals(scan, queue))) >= MAX_ACTIVE_SCANS:
+        if (running := self._places_taken(scan, queue)) >= MAX_ACTIVE_SCANS:
             raise _refusal("scans", f"{running} scans are running already.", (running + 1, MAX_ACTIVE_SCANS, "scans"))
         spare_bytes = self._check_room(scan, reserved)
         with self._notes.surviving("forecasting"):
@@ -155,6 +156,15 @@ class Admission:
                 self._outlooks_at_s = -math.inf  # The next scan must see whose memory this one takes.
             return place
         raise unavailable("No forecast can be made, for an error in slicefarm. See the leader's log, and report it.")
+
+    @property
+    def _places_a_group(self) -> int:
+        return max(1, int(self._config.group_share * MAX_ACTIVE_SCANS))
+
+    def _places_taken(self, scan: Queued, queue: list[Queued]) -> int:
+        """Stalled scans resume unasked. What another group then runs beyond its share keeps no live scan out."""
+        counts = Counter(other.group for other in _rivals(scan, queue))
+        return sum(n if scan.origin or it == scan.group else min(n, self._places_a_group) for it, n in counts.items())
 
     def _advice(self, scan: Queued, queue: list[Queued], reserved: Reserved) -> Advice | None:
         def fits(settings: ScanSettings) -> bool:
@@ -294,7 +304,7 @@ class Admission:
             short = (held_bytes + new_bytes) / 1e9, allowed_bytes / 1e9, "GB"
             raise _refusal("share", f"{detail} {self._to_free_space()}.", short, wait_s=30)
         running = sum(other.group == group for other in _rivals(scan, queue))
-        if running + 1 > (most := max(1, int(share * MAX_ACTIVE_SCANS))):
+        if running + 1 > (most := self._places_a_group):
             detail = f"Group {group!r} has {running} scans running, which is its share."
             raise _refusal("share", detail, (running + 1, most, "scans"))
         own = [other for other in place.ahead if other.group == group]

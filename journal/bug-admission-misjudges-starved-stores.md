@@ -58,3 +58,14 @@ With all three changes it kept every promise, in one run, and earlier scans were
 | One store for all frames, so that batches hold eight | 30 frames a second against 19. That is far too few still, and a plain client would have no other store |
 | Dropping the rule that frames wait only 2 s beside a sending scan, since the gate keeps an order | With 0.27 of a core, two later scans took the first one's tail to 3.7 and 3.9 s. The rule stays |
 | A queue of readers at the leader | Not built. Each turn would go to a reader who is about to give up, so turns go by lot |
+
+## The check asked for what the promises forbid
+
+On three cores that only one other check used, a model ran it to its verdict in about 230 s. The stores saved a scan of 303 frames in 7 s. Every promise was kept, but two of the three lone scans were refused, so their pairs could not be compared.
+
+Those three send 909 frames in 8 s, which is 21 s of saving. Their frames would wait 13 s, and a detector may have to hold them for only 12. Acceptance is promised only under 6 s. So the refusals are right, and no fix of admission could pass.
+
+**Change.** For the stores alone, the three scans are paced to 80% of what the batch showed, and never faster than before. All three pairs must still be compared, to the same 2 s, and they now spend 29 s beside the rush and its readers in place of 8.
+The check then kept every promise, with a delay of 0.20 s and a worst tail of 8.5 s, in one run. At 95%, in a shortened run, one scan of the six was refused.
+
+**Why it ran out of time.** Such stores take the ten timed scans one at a time. At the 13 to 20 frames a second of a busy machine, those alone are 150 to 230 s of the 400, and the other phases need about 190. That is reckoned, since no run here ran out of time.

@@ -9,6 +9,13 @@ So no rule of admission passes both scripts. Only sums whose bytes do not depend
 The refusal hid whether a slow worker is relieved. With 420 projections at 20 a second and a deadline of 30 s, the scan is accepted. One worker then ran a quarter of the time, and would have ended about 40 s after the last frame.
 It was backed up, and the tail was 8.7 s, in one run.
 
+**The script is replaced.** Both scans are declared alike but for their sizes, and a declaration has no word on the order of frames. With its first frame last, either scan takes over 15 s, as
+`test_a_scan_that_one_resent_frame_would_make_late_is_refused` shows. A sender may resend any frame at any time, so accepting them would break `deadline_met`.
+Nor does `fitting_work_accepted` cover them: with a worker lost they are 35 and 46 s of work. That holds for this engine. One with sums in any order would change every slice's bytes, and was not tried.
+
+`tests/system/test_slow_worker.py` has the script's cluster, deadline, pauses and control, with 300 projections at 30 a second in place of 720 at 15. Its tail was 10.2 s in both cases.
+With the old bug put back, so that only a worker three times slower is relieved, it failed with 19.8 s. So does its twin on the stage, in `tests/coordinator/test_judge.py`.
+
 ## A fast series on shared cores
 
 One had a tail of 6.2 s against 6, [before its sender was counted](admitting-series-and-small-scans.md). It did not show again in these single runs of `benchmarks.series`, on four cores of a busy machine, with a deadline of 6 s.

@@ -68,17 +68,11 @@ OPEN_BUGS = {
         Plain(
             "test_long_runs.py::test_a_fast_series_on_four_shared_cores_keeps_up_at_the_least_stride_that_is_accepted"
         ),
-        Plain("test_long_runs.py::test_stores_with_far_less_than_a_core_make_no_scan_late"),
         Plain(
             "test_long_runs.py::test_slow_stores_acknowledge_an_accepted_scans_frames_before_the_detectors_buffer_is_full"
         ),
     ],
     "Scans that would fit can be refused": [
-        *shared(
-            """
-            overload/slow_worker_never_backed_up
-            """
-        ),
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),
     ],
     "Memory can leak": [

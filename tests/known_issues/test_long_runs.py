@@ -43,14 +43,6 @@ def shift_on_slow_stores():
 
 
 @by_chance
-def test_stores_with_far_less_than_a_core_make_no_scan_late(tmp_path):
-    need_cgroups()
-    broken = broken_promises(tmp_path, "overload", "--scarce", "stores")
-    with the_bug():
-        assert not broken & {"deadline_met", "earlier_scans_undelayed", "everything_finishes"}
-
-
-@by_chance
 def test_memory_open_files_and_tails_stay_level_through_a_long_day(tmp_path):
     broken = broken_promises(tmp_path, "day", "--periods", "42")
     with the_bug():

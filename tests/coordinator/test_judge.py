@@ -3,9 +3,9 @@ import math
 import pytest
 
 from slicefarm.coordinator.core.costs import task_bytes
+from slicefarm.model.errors import Problem
 from slicefarm.model.messages.work import Progress
 from slicefarm.model.messages.workers import Usage
-from slicefarm.model.errors import Problem
 from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import Stage, kestrel, settings
 
@@ -454,7 +454,7 @@ def test_a_scan_that_one_resent_frame_would_make_late_is_refused(rows, angles):
     stage = BusyStage(3, gups=0.02)
     with pytest.raises(Problem, match="a frame that comes last"):
         stage.accept("g/a", settings(rows, 256, angles, fps=15, deadline_s=15))
-    scan = stage.begin(stage.accept("g/a", settings(rows, 256, angles, fps=15)), last="projections/0")
+    stage.begin(stage.accept("g/a", settings(rows, 256, angles, fps=15)), last="projections/0")
     stage.run(120)
     assert stage.tails_s["g/a"] > 15
 

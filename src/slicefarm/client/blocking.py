@@ -1,6 +1,7 @@
 """The client for scripts and notebooks."""
 
 import asyncio
+import atexit
 import contextlib
 import functools
 import os
@@ -22,6 +23,14 @@ from slicefarm.model.scan import volume_name
 
 P = ParamSpec("P")
 T = TypeVar("T")
+_open = set["Client"]()
+
+
+@atexit.register
+def _close_all() -> None:
+    """A loop that still runs while Python shuts down can crash it."""
+    for client in _open.copy():
+        client.close()
 
 
 def blocking(
@@ -58,6 +67,7 @@ class Client:
         except BaseException:
             self._stop_loop()
             raise
+        _open.add(self)
 
     @classmethod
     def from_file(cls, cluster_json: Path | str | None = None, patience_s: float = PATIENCE_S) -> Self:
@@ -78,6 +88,7 @@ class Client:
         with self._closing:
             was_closed, self._is_closed = self._is_closed, True
         if not was_closed:
+            _open.discard(self)
             asyncio.run_coroutine_threadsafe(self._disconnect(), self._loop).result()
             self._stop_loop()
 

@@ -82,10 +82,10 @@ def test_a_long_run_of_bad_projections_is_a_missing_wedge(numbers, how, reason):
     assert distance(image, result(replace(settings, skip_projections=tuple(numbers)), frames)[0]) < 1e-5
 
 
-def test_a_post_that_enters_late_in_the_opening_costs_a_light_sample_no_projection():
+def test_a_post_that_enters_late_in_the_opening_costs_a_light_sample_no_other_projection():
     settings, frames = scan(attenuation=0.1)
     frames["projections"][50:75, :, :50] = dimmed(frames["projections"][50:75, :, :50], 0.1)
-    assert listed(result(settings, frames)[1]) == []
+    assert listed(result(settings, frames)[1]) == [("projections", "no_beam", list(range(50, 75)))]
 
 
 def test_a_beam_that_fades_slowly_loses_the_projections_that_have_none():

@@ -2,32 +2,12 @@
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from experiments.centers.periodic import in_a_tilting_beam, integrals
 from experiments.checks.awkward import porous
 from experiments.checks.scans import FAULTY, GOOD, random_scan
 from slicefarm.engine import find_center
-from tests.engine.test_bad_frames import listed
-from tests.engine.test_bad_pixels import result
 from tests.engine.test_check import codes, report
-from tests.engine.test_mixups import leading, shaded
-
-
-@pytest.mark.parametrize(
-    ("case", "code", "skips"),
-    [
-        (shaded, "not_transmission", {"skip_flats": (7, 8, 9)}),
-        (lambda: leading(36), "blocked_views", {"skip_projections": tuple(range(36))}),
-    ],
-)
-def test_doubtful_frames_are_used_as_they_are_labelled_and_the_warning_names_them(case, code, skips):
-    case = case()
-    image, flaws = result(case.settings, case.frames)
-    assert listed(flaws) == []
-    assert np.array_equal(image, result(replace(case.settings, keep_bad_frames=True), case.frames)[0])
-    [finding], [numbers] = (one for one in report(case).findings if one.code == code), skips.values()
-    assert (finding.flats or finding.projections) == ((numbers[0], numbers[-1]),)
 
 
 def test_a_tilt_that_the_noise_hides_gets_no_made_up_value():

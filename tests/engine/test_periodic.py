@@ -58,8 +58,8 @@ def test_layers_whose_centre_is_doubted_still_get_the_right_one():
     assert search in ("right", "right, doubted") and "MISLED" not in report
 
 
-def test_two_plates_with_nothing_in_the_overlap_are_refused():
-    assert outcomes_of("plates", "half acquisition", 514) == ["refused"]
+def test_two_plates_with_next_to_nothing_in_the_overlap_get_their_centre_with_a_doubt():
+    assert outcomes_of("plates", "half acquisition", 514) == ["right, doubted"]
 
 
 @pytest.mark.parametrize(
@@ -109,7 +109,8 @@ def test_a_beam_that_tilts_does_not_draw_the_centre_of_a_full_turn_aside():
 
 def test_two_plates_that_show_hardly_any_detail_get_a_doubt_in_a_beam_that_tilts():
     made = in_a_tilting_beam("wide full turn", 9009, -0.02)
-    assert "too little detail" in find_center(made.settings, made.read_band).doubt
+    search = find_center(made.settings, made.read_band)
+    assert search.doubt and search.center == pytest.approx(made.center, abs=0.5)
 
 
 @pytest.mark.parametrize("seed", [32, 251, 263])

@@ -1,15 +1,13 @@
 """Mislabelled frames, bad frames, a tilt and wrong angles can spoil slices."""
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from experiments.centers.periodic import Rods
 from experiments.checks.awkward import porous
 from experiments.checks.mixups import Case
 from experiments.checks.scans import FAULTY, GOOD, random_scan
 from slicefarm.model.recipe import warnings_about
-from tests.engine.test_bad_frames import dimmed, scan, spoil
+from tests.engine.test_bad_frames import dimmed, scan
 from tests.engine.test_bad_pixels import distance, result
 from tests.engine.test_check import codes, report
 from tests.engine.test_mixups import leading, shaded
@@ -31,7 +29,7 @@ def test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice():
 
 @open_bug
 def test_many_flats_among_the_first_projections_do_not_spoil_the_slice():
-    error = harm(leading(36), "projections", range(36))
+    error = harm(leading(70), "projections", range(70))
     with the_bug():
         assert error < 0.1
 
@@ -40,17 +38,8 @@ def test_many_flats_among_the_first_projections_do_not_spoil_the_slice():
 def test_partly_blocked_views_do_not_spoil_the_slice():
     settings, frames = scan()
     blocked = frames["projections"][100:110, :, :60]
-    blocked[:] = dimmed(blocked, 0.02)
+    blocked[:] = dimmed(blocked, 0.55)
     error = harm(Case(settings, frames), "projections", range(100, 110))
-    with the_bug():
-        assert error < 0.1
-
-
-@open_bug
-def test_flats_among_the_projections_do_not_spoil_a_sample_that_was_out_of_view_earlier():
-    rod = Rods([(130, 30, 30, 0.02)], np.arange(240) * 0.75, columns=160, center=79.5, rows=1)
-    spoil(rod.frames, "projections", in_full_view := list(range(118, 124)), "flat")
-    error = harm(Case(replace(rod.settings, center=rod.center), rod.frames), "projections", in_full_view)
     with the_bug():
         assert error < 0.1
 

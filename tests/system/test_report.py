@@ -86,7 +86,7 @@ def test_the_report_comes_during_a_scan_without_a_centre_and_outlives_its_nodes(
     farm.send(scan, scan.slots[-10:])
     farm.wait(scan)
     last = report(farm, scan.name)
-    assert (last["projections"], codes(last)) == (120, ["blocked_views"])
+    assert (last["projections"], codes(last), last["findings"][0]["projections"]) == (120, ["left_out"], [[40, 59]])
     eventually(lambda: not farm.cluster()["audits_pending"])
     restart("coordinator")
     assert report(farm, scan.name) == last

@@ -86,7 +86,22 @@ def random_arrivals(rng, made):
 @pytest.mark.parametrize("seed", SEEDS)
 async def test_random_scans(seed, tmp_path):
     rng = random.Random(seed)
+    await check_bytes(random_acquisition(rng), rng, seed, tmp_path)
+
+
+@pytest.mark.parametrize("seed", SEEDS[::2])
+async def test_random_scans_with_leading_flats_and_blocked_views(seed, tmp_path):
+    rng = random.Random(-seed)
     made = random_acquisition(rng)
+    settings, first = made.settings, made.settings.position("projections", 0)
+    made.frames[first:][: rng.choice([0, 40])] = made.frames[settings.darks :][:4].max(axis=0)
+    hidden = made.frames[first + rng.randrange(settings.angles) :][: rng.randint(1, 40), :, : settings.columns // 3]
+    hidden[:] = 100 + (hidden - 100.0) * rng.choice([0, 0.1, 0.4])
+    made.frames[list(made.blanks)] = 0
+    await check_bytes(made, rng, seed // 2, tmp_path)
+
+
+async def check_bytes(made, rng, seed, tmp_path):
     arrivals = random_arrivals(rng, made)
     found_at = rng.randint(1, 2 * len(arrivals))
     worker = {"chunk_angles": rng.choice([None, 5, 32]), "staging_mb": rng.choice([0.05, 600])}

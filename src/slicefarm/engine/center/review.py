@@ -44,7 +44,7 @@ def by_all_directions(views: np.ndarray, center: float, is_doubted: bool) -> Oth
     changes = views.transpose(0, 2, 1)
     for steady in (np.ones(directions), np.arange(directions) - (directions - 1) / 2):  # The beam may drift.
         changes = _without(changes, steady)
-    blurs = max(2, columns // 100), max(4, columns // 40)
+    blurs = max(4, columns // 40), max(2, columns // 100)
     others = (_likelier(changes.transpose(0, 2, 1), blur, center, is_doubted) for blur in blurs)
     return max(filter(None, others), key=lambda other: other.wins, default=None)
 
@@ -74,7 +74,9 @@ def _likelier(changes: np.ndarray, blur: int, center: float, is_doubted: bool) -
     before, least, after = misfit[best - 1 : best + 2]
     other = float(pairings[best] + (before - after) / (before - 2 * least + after) / 2) / 2
     slopes = (changes[..., 4 * blur :] - changes[..., : -4 * blur]) * [[[1]], [[-1]]]
-    left, shown = misfits_and_powers(slopes, blur, (pairings[[best]] - 4 * blur).clip(2 * blur, 2 * columns - 11 * blur))
+    left, shown = misfits_and_powers(
+        slopes, blur, (pairings[[best]] - 4 * blur).clip(2 * blur, 2 * columns - 11 * blur)
+    )
     likeness = (1 - left / shown).item()
     has_details = likeness > _LEAST_LIKENESS and likeness * likeness * samples[best] > 4 * _PLAIN_ODDS
     if own.any() and is_refuted[own].all():
@@ -121,7 +123,7 @@ def by_harmonics(angles_deg: np.ndarray, lines: np.ndarray, center: float) -> Ot
 
 
 def _swept(lines: np.ndarray) -> tuple[int, np.ndarray, float] | None:
-    """The first bin that the sample reaches, the changes in all those, and their noise. None without steady air beside."""
+    """The first bin that the sample reaches, the changes in all those, and their noise. None without air beside."""
     count, edge = lines.shape[1], lines.shape[1] // 16
     changes = _without(lines.T, np.ones(len(lines))).T
     air = (np.arange(count) < edge) | (np.arange(count) >= count - edge)

@@ -300,7 +300,9 @@ def _by_slices(settings: ScanSettings, read_band: ReadBand, search: CenterSearch
     return None if best is None else best - shift
 
 
-def _reviewed(settings: ScanSettings, read_band: ReadBand, search: CenterSearch, is_doubted: bool, count: int = 0) -> Other | None:
+def _reviewed(
+    settings: ScanSettings, read_band: ReadBand, search: CenterSearch, is_doubted: bool, count: int = 0
+) -> Other | None:
     """Another centre, if a block of rows that agreed with the search's plainly shows it all through the scan."""
     angles_deg = settings.angles_deg[: count or None]
     by_row = search.by_row or {settings.rows // 2: search.center}
@@ -309,7 +311,9 @@ def _reviewed(settings: ScanSettings, read_band: ReadBand, search: CenterSearch,
     directions, _ = meeting_directions(turned_deg, MANY_DIRECTIONS)
     opposites = Opposites(turned_deg, directions, 2) if settings.is_full_turn else None
     frames = sorted(opposites.frames) if opposites else _spread_over(range(len(angles_deg)), 2 * MOST_FRAMES)
-    field = _field_of(settings, {kind: read_band(kind, some, rows) for kind, some in _exposures(settings).items()}, rows)
+    field = _field_of(
+        settings, {kind: read_band(kind, some, rows) for kind, some in _exposures(settings).items()}, rows
+    )
     group, lit = _lit_part(field, np.arange(len(rows)))
     logarithms = field.logarithms(read_band("projections", frames, rows))[:, group, lit.start : lit.stop]
     shift = _shift(settings, rows.start + int(group.sum()) / len(group)) - lit.start

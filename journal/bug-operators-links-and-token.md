@@ -17,6 +17,7 @@ One token for all redirects lost: revoking it would fail every export under way,
 
 **A failed attempt.** At first a restore ended these links, as it ends every token. But those of 0.9.0 outlast a restore. So a link now works unless it is
 known to be revoked, and each revocation is also left on the stores. A leader collects those whenever a store starts, and `rebuild` does too.
+A model testing upgrades then found that a coordinator of 0.9.0 revokes a link in the ledger alone. So the leader now tells the stores of the ledger's revocations too.
 
 **Cost.** Each such link leaves a record in the ledger, and its viewers count against the group's share. After a restore, a revoked link can work for the
 few seconds until the leader has heard from a store that noted it.

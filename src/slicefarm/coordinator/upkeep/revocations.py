@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from slicefarm.access.register import Register
-from slicefarm.access.tokens import Holder
+from slicefarm.access.tokens import LINK_ID, Holder
 from slicefarm.blobs.client import Stores
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.term import Term
@@ -28,7 +28,7 @@ async def note_revoked(stores: Stores, link: Holder) -> None:
 
 
 async def share_revocations(term: Term) -> bool:
-    """Tells the ledger and every store of those that any store has. False if one did not answer."""
+    """Tells the ledger and every store of those that any of them has. False if one did not answer."""
 
     async def exchange(store: str) -> set[tuple[str, str]]:
         try:
@@ -40,8 +40,8 @@ async def share_revocations(term: Term) -> bool:
 
     revoked, broadcast, register = set[tuple[str, str]](), Broadcast(term.farm.fleet), Register(term.ledger)
     told, all_told = await broadcast.ask("list the revoked links", exchange)
-    if not (revoked := revoked.union(*told.values())):
-        return all_told
     known = {(each.group, each.id) for each in await register.records(None) if each.revoked_at is not None}
+    if not (revoked := {each for each in known if LINK_ID.fullmatch(each[1])}.union(*told.values())):
+        return all_told
     await all_of(register.revoke(Holder(*each)) for each in revoked - known)
     return (await broadcast.ask("note the revoked links", exchange))[1] and all_told

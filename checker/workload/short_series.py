@@ -17,7 +17,8 @@ class _FlatsOnly(Scan):
 
     def settings(self) -> dict[str, Any]:
         settings = {key: value for key, value in super().settings().items() if key != "angles_deg"}
-        return settings | {"angle_step_deg": 180 / _WINDOW, "window": _WINDOW, "max_projections": 100 * _WINDOW}
+        settings |= {"angle_start_deg": 0, "angle_step_deg": 180 / _WINDOW}
+        return settings | {"window": _WINDOW, "max_projections": 100 * _WINDOW}
 
 
 async def cancel_amid_flats(client: Client, name: str, rng: random.Random) -> Scan:

@@ -16,4 +16,4 @@ Marking the frame that got 503 as the loser would give wrong pixels, since it ma
 
 **Cost.** A store counts the blobs of each slot while a scan's index is in memory. The leader's look also asks the scan's other stores.
 
-**Tests.** The last in `tests/system/test_reviving.py`, and `test_a_running_scans_frame_that_lost_its_slot_leaves_stores_that_hold_nothing_else`.
+**Tests.** `test_a_frame_that_got_503_does_not_hide_the_one_that_was_acknowledged_in_its_place`, and `test_a_running_scans_frame_that_lost_its_slot_leaves_stores_that_hold_nothing_else`.

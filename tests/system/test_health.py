@@ -48,6 +48,7 @@ def test_a_standby_that_a_worker_cannot_reach_is_no_spare(start_farm):
 
         restart_with(farm, "worker-0", cut)
         check_that_health_warns(farm, "worker-0", "coordinator", standby)
+        assert farm.ask("DELETE", f"/v1/cluster/members/{farm.cluster()['leader']}").status_code == 409
 
 
 def test_a_restart_does_not_make_a_spare_of_a_store_that_a_worker_cannot_reach(start_farm):

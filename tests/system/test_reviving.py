@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 
 import pytest
 
@@ -12,7 +13,8 @@ from tests.system.commands import slicefarm, succeeds
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import Scan, random_scan
 from tests.system.test_drains import urls_of
-from tests.system.test_rebuilding import lose_ledger, running
+from tests.system.test_rebuilding import lose_ledger, running, told_of
+from tests.system.test_retention import archive
 from tests.waiting import eventually
 
 with_and_without_a_backup = pytest.mark.parametrize("is_restored", [False, True], ids=["no backup", "a backup"])
@@ -165,3 +167,50 @@ def test_a_frame_that_got_503_does_not_hide_the_one_that_was_acknowledged_in_its
     with running(folder, coordinators=1) as farm:
         assert rebuild(farm)["left"] == {}
         assert farm.get(path).content == scan.frames["flats"][0].tobytes()
+
+
+def test_the_stores_have_a_series_end_once_its_finish_is_answered(tmp_path):
+    series = many.random_series(30)
+    with running(folder := tmp_path / "farm", coordinators=1, stores=3) as farm:
+        many.begin(farm, series)
+        farm.kill("worker-0")
+        many.send(farm, series, range(24))
+        farm.signal("store-2", signal.SIGSTOP)  # Audits wait for it.
+        assert many.finish(farm, series, 24).ok
+        for node in ("coordinator-0", "store-2"):
+            farm.kill(node)
+    lose_ledger(folder, None)
+    with running(folder, coordinators=1, stores=3) as farm:
+        rebuild(farm)
+        assert farm.status(series)["volumes"] == 2
+        farm.check(many.volume(series, 1))
+        eventually(lambda: farm.status(series)["state"] == "complete", patience_s=20)
+
+
+@pytest.mark.parametrize("coordinators", [1, 2], ids=["SQLite", "etcd"])
+def test_running_archived_and_deleted_series_are_as_they_were_after_a_restore(tmp_path, coordinators):
+    going, kept, deleted = all_three = [many.random_series(36) for _ in range(3)]
+    with running(folder := tmp_path / "farm", coordinators) as farm:
+        for series in all_three:
+            many.begin(farm, series)
+            many.send(farm, series, range(6))
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        for series in all_three:
+            many.send(farm, series, range(6, 30))
+        assert many.finish(farm, kept, 30).ok
+        farm.wait(kept)
+        assert archive(farm, kept).ok
+        eventually(lambda: farm.status(kept)["archive"] == "done")
+        assert farm.ask("DELETE", scan_path(deleted.name)).ok
+        before = told_of(farm, names := [many.volume(kept, number).name for number in range(2)])
+    lose_ledger(folder, backup)
+    with running(folder, coordinators) as farm:
+        assert rebuild(farm)["left"] == {}
+        assert told_of(farm, names) == before
+        assert problem_code(farm.ask("GET", scan_path(deleted.name)), 410) == "deleted"
+        farm.ingest = farm.declare(going).json()["ingest"]
+        many.send(farm, going, range(30, 36))
+        assert many.finish(farm, going, 36).ok
+        for number in range(3):
+            farm.check(many.volume(going, number))
+        eventually(lambda: farm.cluster()["health"]["level"] == "ok", patience_s=60)

@@ -1,5 +1,6 @@
 """Keeps the stores' declaration of a scan that has not ended up to date. Stores write the first one themselves."""
 
+import asyncio
 import contextlib
 from collections.abc import Mapping
 
@@ -10,6 +11,7 @@ from slicefarm.blobs.protocol import Listing
 from slicefarm.blobs.sidecars import latest_declaration, pack_declaration, pack_records, read_sidecar
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.stored import Stored
+from slicefarm.coordinator.core.upkeep.audits import RETRY_S
 from slicefarm.coordinator.core.upkeep.repair import sound_copies, spares
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem
@@ -39,6 +41,21 @@ async def declare(term: Term, scan: Stored, listings: Mapping[str, Listing]) -> 
             await _write(term, scan, batch, listings)
         if is_first_rest and scan.header.phase == "stalled":
             term.farm.upkeep.scan_declared(scan)
+
+
+async def declare_end(term: Term, series: Series) -> None:
+    """Before a `finish` is answered, so that no rebuilt ledger undoes it. On full stores, an audit sees to that."""
+    await term.settle()
+    if takes_frames(series.header) and series.saved_frames:
+        batch, hedger = (
+            pack_declaration(_brought_up_to_date(None, series)),
+            Hedger(machine_of=term.stores.members.machine_of),
+        )
+        with contextlib.suppress(Problem, TimeoutError):
+            stores = [store for store in term.running_tier() if store not in term.farm.fleet.draining]
+            async with asyncio.timeout(RETRY_S):
+                holders = await hedger.ask(stores, lambda it: term.stores.put_copy(it, series.id, batch), 0, need=2)
+            term.farm.fleet.note_writes(series.id, holders)
 
 
 async def read_declaration(term: Term, scan_id: str, listings: Mapping[str, Listing]) -> Declaration | None:

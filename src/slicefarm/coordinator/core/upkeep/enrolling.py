@@ -66,12 +66,24 @@ class Enrolling:
             raise Problem(404, "unknown_node", f"No store or coordinator is named {name!r}.")
         if node.role == "ledger":
             raise _conflict(f"{name} is a member of the ledger, which can move but not leave.")
-        if node.role == "coordinator" and not _proven(called).coordinators_besides(name, self._config):
-            raise Problem(409, "not_now", f"No coordinator but {name} could lead. Start another, and have it join.")
+        if node.role == "coordinator" and not self._successors(name, _proven(called)):
+            raise Problem(
+                409,
+                "not_now",
+                f"No coordinator but {name} could lead. Start another in reach of all nodes, and have it join.",
+            )
         if node.role == "store" and (name not in self._catalog.sealed or self._fleet.stores[name].scans_to_move != []):
             raise Problem(409, "not_drained", f"{name} may still hold data. Drain it first.")
         self._change([node], Nodes())
         self._notes.add("node_left", f"{name} has left.")
+
+    def _successors(self, name: str, called: RollCall) -> set[str]:
+        """Without the standbys that a store, or every worker, has tried in vain."""
+        fleet, able = self._fleet, called.coordinators_besides(name, self._config)
+        stores = [it.report.reaches for it in fleet.tier_in_use() if it.report and it.report.reaches is not None]
+        workers = [it.report.reaches for it in fleet.workers_in_use() if it.report.reaches is not None]
+        reached = able.intersection(*stores, set[str]().union(*workers) if workers else able)
+        return {each for each in able if each in reached or each not in called.greeted}
 
     def _check_ledgers(self, new: Nodes, moved: Sequence[Node], called: RollCall) -> None:
         names = {node.name for node in self._fleet.members.ledgers}

@@ -6,9 +6,6 @@ The names of plain tests say what should hold, and does not.
 from tests.known_issues.rows import Plain, shared
 
 OPEN_BUGS = {
-    "A reverted ledger can serve the past": [
-        Plain("test_ledger.py::test_a_snapshot_serves_nobody_while_the_nodes_that_know_better_are_down"),
-    ],
     "A rebuild can leave out a retaken frame": [
         Plain("test_copies.py::test_a_rebuild_knows_a_frame_whose_rival_lies_only_on_a_store_that_was_down"),
     ],
@@ -54,12 +51,6 @@ OPEN_BUGS = {
         Plain("test_spoilt_scans.py::test_a_scans_only_flat_is_doubted_if_it_is_the_first_projection"),
         Plain("test_spoilt_scans.py::test_the_tilt_of_a_wide_sample_with_pores_near_the_noise_is_a_finding"),
         Plain("test_spoilt_scans.py::test_wrong_angles_are_a_finding_behind_a_wide_dense_sample"),
-    ],
-    "A scan or a node can stop": [
-        Plain("test_ledger.py::test_five_members_serve_again_once_two_of_three_that_died_together_are_back"),
-    ],
-    "Some of the operator's links cannot be revoked": [
-        Plain("test_operating.py::test_the_link_in_a_redirect_for_the_operator_can_be_revoked"),
     ],
     "The report can mislead": [
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),

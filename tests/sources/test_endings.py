@@ -12,9 +12,12 @@ import numpy as np
 import pytest
 
 from slicefarm.model.errors import Problem
+from slicefarm.model.scan import ScanSettings
+from slicefarm.model.sectors import with_found_center
 from slicefarm.sources.files import Choices, open_scan
 from slicefarm.sources.files.comparison import Guard
 from slicefarm.sources.files.growing import GrowingScan
+from slicefarm.sources.files.plans import unlike
 from tests.sources.scan_files import (
     ANGLES,
     DARKS,
@@ -84,7 +87,7 @@ def test_a_file_that_its_writer_has_open_is_not_finished(h5, locking, is_linked,
         ({}, {}, True),
         (PLAN, {"data": GROWING}, True),
         ({}, {"data": GROWING}, False),
-        (PLAN, {"theta": None}, False),
+        (PLAN, {"theta": None, "data": unfilled(PROJECTIONS)}, False),
         (PLAN, {"data": unfilled(PROJECTIONS)}, False),
         (PLAN, {"data_white": unfilled(FLATS)}, False),
         (PLAN, {"data_dark": unfilled(DARKS)}, False),
@@ -118,3 +121,15 @@ def test_the_samples_place_is_that_during_the_projections(h5):
     nxtomo(h5, data=stack, image_key=keys, angles=(np.r_[[0] * 24, ANGLES], "degree"))
     write_hdf5(h5, {"entry0000/sample/y_translation": (np.where(keys, -8, 1.5), "mm")}, "a")
     assert Read(h5).settings.metadata["stage_y_mm"] == 1.5
+
+
+@pytest.mark.parametrize(("quiet_s", "waits_s"), [(30, 10), (60, 10), (600, 100)])
+def test_a_whole_file_waits_for_its_theta_but_not_for_all_of_the_silence(h5, quiet_s, waits_s):
+    assert GrowingScan(dxchange(h5, PLAN, theta=None), Choices(), {}).rest_s(quiet_s) == waits_s
+
+
+@pytest.mark.parametrize("guess", [{}, {"center_guess": 400}])
+def test_a_wide_scan_is_still_its_files_once_its_centre_is_found(guess):
+    own = ScanSettings(rows=2, columns=1024, angles_deg=range(180), flats=1, **guess)
+    assert not unlike(recipe := with_found_center(own, 500), own, {})
+    assert unlike(recipe, own.changed({"center_guess": 300}), {}).keys() == {"center_guess"}

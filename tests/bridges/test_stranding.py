@@ -1,0 +1,130 @@
+"""No scan is stranded, or completed with what is not its own, by the way in which it or its bridge ended."""
+
+import asyncio
+import subprocess
+import types
+from unittest.mock import Mock
+
+import pytest
+
+from slicefarm.bridges import bridge as running
+from slicefarm.bridges import spool
+from slicefarm.bridges.assembly import Assembly, Geometry
+from slicefarm.bridges.choices import Choices
+from slicefarm.bridges.uploader import Uploader
+from slicefarm.client import AsyncClient, Problem, ScanSettings
+from slicefarm.net.loops import run_together
+from tests.bridges.beamline import Beamline
+from tests.bridges.rig import CENTER, new_scan
+from tests.bridges.test_dectris_bridge import send, series
+from tests.bridges.test_delivery import Taker, keep, run
+from tests.bridges.test_series import SHAPE, Detector
+from tests.bridges.test_spool import FRAME
+from tests.bridges.test_windows import WINDOWS, check
+
+
+def without_flats():
+    (scan := new_scan()).frames["flats"] = []
+    return scan
+
+
+async def test_a_frame_that_has_waited_for_two_seconds_outlasts_a_power_cut(tmp_path):
+    with spool.open_spool(tmp_path, 10**7) as opened:
+        serial = await opened.buffer.add(FRAME)
+        await run_together(asyncio.sleep(2), opened.buffer.keep_spilling())
+    assert opened.buffer.on_disk == {serial}
+
+
+async def test_a_scan_of_which_a_power_cut_left_nothing_is_reported_once(farm, bridges, caplog):
+    await keep(farm, bridges, [scan := new_scan()])
+    for file in bridges.held_files():
+        file.unlink()
+    assert await run(farm, bridges) == 3 and f"{scan.name}: None of its frames" in caplog.text
+    assert await run(farm, bridges) == 0
+
+
+async def test_deliver_lends_no_flats_to_another_groups_scan(farm, bridges):
+    assert await run(farm, bridges, [lender := new_scan()]) == 0
+    assert await run(farm, bridges, [own := without_flats()]) == 4
+    assert await run(farm, bridges, [other := without_flats()], group=f"x{bridges.group}") == 4
+    assert await run(farm, bridges, flats_from=lender.name) == 4
+    farm.wait(own, "complete")
+    with spool.open_spool(bridges.spool, 10**7) as opened:
+        assert [scan.name for scan in opened.state.assembly.scans] == [other.name]
+
+
+async def test_a_bridge_takes_no_more_than_its_scans_during_an_outage(farm, bridges, monkeypatch):
+    class Waiting(Taker):
+        async def listen(self):
+            await super().listen()
+            await asyncio.wait_for(self._intake.stopping.wait(), 20)
+            asyncio.get_running_loop().call_later(0.5, is_back.set)
+
+    async def open_later(*arguments):
+        await is_back.wait()
+        return await real(*arguments)
+
+    real, is_back = AsyncClient.open, asyncio.Event()
+    monkeypatch.setattr(AsyncClient, "open", open_later)
+    options, scan = running.RunOptions(farm.file, bridges.spool, 10**8, bridges.group, scans=1, drain_s=0), new_scan()
+    assert await running.run_bridge(lambda it: Waiting([scan], it), Choices(recipe={"center": CENTER}), options) == 0
+    farm.check(scan)
+
+
+async def test_a_burst_of_first_frames_does_not_keep_a_scan_out():
+    async def open_if_slow(name, settings):
+        if settings.fps > 5000:
+            raise Problem(429, "overloaded", "It is too fast.", {"waiting_may_help": False})
+
+    (assembly := Assembly("g/s")).begin("1", "", SHAPE, Geometry(angles_deg=(0, 90), fps=1e6), {})
+    held = Mock(state=Mock(assembly=assembly))
+    uploader = Uploader(Mock(open=open_if_slow), Choices(recipe={}), "g", held, Mock(), Mock())
+    settings = ScanSettings(rows=2, columns=4, flats=1, angles_deg=(0, 90), fps=1e6)
+    assert (await uploader._declare(assembly.scans[0], settings))[1].fps <= 5000
+
+
+async def test_what_may_be_live_view_leaves_half_of_the_disk_for_scans(tmp_path, monkeypatch):
+    (beamline := Beamline()).says(running=True)
+    beamline.live_view(30)
+    beamline.start_camera("projections", 3)
+    beamline.frames(range(3), "by hand")
+
+    def usage(_):
+        return types.SimpleNamespace(free=(20 - len(list(tmp_path.rglob("*.tiff")))) * FRAME.shape.size)
+
+    monkeypatch.setattr("shutil.disk_usage", usage)
+    monkeypatch.setattr("slicefarm.bridges.buffer.KEEP_FREE_BYTES", 0)
+    with spool.open_spool(tmp_path, 10**7) as opened:
+        opened.buffer.next_serial = 0
+        serials = [await opened.buffer.add(FRAME) for _ in beamline.truth]
+        assert serials == [aside.serial for aside in beamline.assembly.aside]
+        are_lost = [bool(await opened.write_aside(aside)) for aside in beamline.assembly.aside]
+    assert are_lost == [False] * 10 + [True] * 20 + [False] * 3
+
+
+@pytest.mark.parametrize("counts", [{}, {"flats": 2}])
+def test_a_test_exposure_does_not_part_a_scan_from_its_closing_flats(counts):
+    scans = Detector("fpf", counts=counts).take("ff pp x x ff ff pp ff").scans()
+    assert scans == ["f1.0 f1.1 f5.0 f5.1 p2.0 p2.1", "f6.0 f6.1 f8.0 f8.1 p7.0 p7.1"]
+
+
+def test_closing_flats_in_short_series_add_up_to_the_given_count():
+    scans = Detector("fpf", counts={"flats": 2}).take("f f pp f f f f pp f ff pp").scans()
+    assert scans == ["f1.0 f2.0 f4.0 f5.0 p3.0 p3.1", "f6.0 f7.0 f9.0 - p8.0 p8.1", "f10.0 f10.1 - - p11.0 p11.1"]
+
+
+@pytest.mark.parametrize("last", ["flats", "darks"])
+def test_a_series_that_is_stopped_before_all_of_a_kind_says_how_to_get_its_volumes(farm, bridges, dectris, last):
+    assert asyncio.run(run(farm, bridges, [lender := new_scan()])) == 0
+    first, scan = "darks" if last == "flats" else "flats", new_scan(48)
+    flags = "--center", CENTER, "--order", f"{first},projections,{last}", f"--{last}", 2, "--silence-s", 1
+    bridge = bridges.connect(farm, "dectris", dectris.address, *flags, *WINDOWS)
+    start, *images, end = series(2, scan.frames["projections"], step=15.0)
+    send(dectris, [*series(1, scan.frames[first], first[:-1]), start, *images[:35], end])
+    bridge.exits(3)
+    bridge.name(scan)
+    (advice,) = bridge.says(r"with: (slicefarm rerun .*)")
+    subprocess.run([*advice.replace("SCAN", lender.name).split(), "--cluster", farm.file], check=True, timeout=100)
+    scan.name += "-incomplete"
+    scan.frames |= {kind: lender.frames[kind] for kind in ("flats", "darks")}
+    check(farm, scan, range(3))

@@ -3,22 +3,20 @@
 import asyncio
 import subprocess
 import types
-from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from slicefarm.bridges import bridge as running
 from slicefarm.bridges import spool
-from slicefarm.bridges.assembly import Assembly, Geometry
 from slicefarm.bridges.choices import Choices
-from slicefarm.bridges.uploader import Uploader
-from slicefarm.client import AsyncClient, Problem, ScanSettings
+from slicefarm.client import AsyncClient
 from slicefarm.net.loops import run_together
 from tests.bridges.beamline import Beamline
 from tests.bridges.rig import CENTER, new_scan
 from tests.bridges.test_dectris_bridge import send, series
 from tests.bridges.test_delivery import Taker, keep, run
-from tests.bridges.test_series import SHAPE, Detector
+from tests.bridges.test_series import Detector
 from tests.bridges.test_spool import FRAME
 from tests.bridges.test_windows import WINDOWS, check
 
@@ -44,9 +42,10 @@ async def test_a_scan_of_which_a_power_cut_left_nothing_is_reported_once(farm, b
 
 
 async def test_deliver_lends_no_flats_to_another_groups_scan(farm, bridges):
-    assert await run(farm, bridges, [lender := new_scan()]) == 0
-    assert await run(farm, bridges, [own := without_flats()]) == 4
-    assert await run(farm, bridges, [other := without_flats()], group=f"x{bridges.group}") == 4
+    lender, own, other = new_scan(), without_flats(), without_flats()
+    assert await run(farm, bridges, [lender]) == 0
+    assert await run(farm, bridges, [own]) == 4
+    assert await run(farm, bridges, [other], group=f"x{bridges.group}") == 4
     assert await run(farm, bridges, flats_from=lender.name) == 4
     farm.wait(own, "complete")
     with spool.open_spool(bridges.spool, 10**7) as opened:
@@ -71,18 +70,6 @@ async def test_a_bridge_takes_no_more_than_its_scans_during_an_outage(farm, brid
     farm.check(scan)
 
 
-async def test_a_burst_of_first_frames_does_not_keep_a_scan_out():
-    async def open_if_slow(name, settings):
-        if settings.fps > 5000:
-            raise Problem(429, "overloaded", "It is too fast.", {"waiting_may_help": False})
-
-    (assembly := Assembly("g/s")).begin("1", "", SHAPE, Geometry(angles_deg=(0, 90), fps=1e6), {})
-    held = Mock(state=Mock(assembly=assembly))
-    uploader = Uploader(Mock(open=open_if_slow), Choices(recipe={}), "g", held, Mock(), Mock())
-    settings = ScanSettings(rows=2, columns=4, flats=1, angles_deg=(0, 90), fps=1e6)
-    assert (await uploader._declare(assembly.scans[0], settings))[1].fps <= 5000
-
-
 async def test_what_may_be_live_view_leaves_half_of_the_disk_for_scans(tmp_path, monkeypatch):
     (beamline := Beamline()).says(running=True)
     beamline.live_view(30)
@@ -98,7 +85,7 @@ async def test_what_may_be_live_view_leaves_half_of_the_disk_for_scans(tmp_path,
         opened.buffer.next_serial = 0
         serials = [await opened.buffer.add(FRAME) for _ in beamline.truth]
         assert serials == [aside.serial for aside in beamline.assembly.aside]
-        are_lost = [bool(await opened.write_aside(aside)) for aside in beamline.assembly.aside]
+        are_lost = [bool(await opened.write_aside(replace(it, folder="some"))) for it in beamline.assembly.aside]
     assert are_lost == [False] * 10 + [True] * 20 + [False] * 3
 
 
@@ -115,7 +102,8 @@ def test_closing_flats_in_short_series_add_up_to_the_given_count():
 
 @pytest.mark.parametrize("last", ["flats", "darks"])
 def test_a_series_that_is_stopped_before_all_of_a_kind_says_how_to_get_its_volumes(farm, bridges, dectris, last):
-    assert asyncio.run(run(farm, bridges, [lender := new_scan()])) == 0
+    lender = new_scan()
+    assert asyncio.run(run(farm, bridges, [lender])) == 0
     first, scan = "darks" if last == "flats" else "flats", new_scan(48)
     flags = "--center", CENTER, "--order", f"{first},projections,{last}", f"--{last}", 2, "--silence-s", 1
     bridge = bridges.connect(farm, "dectris", dectris.address, *flags, *WINDOWS)

@@ -51,9 +51,11 @@ class Watch:
         listed = self.farm.ask("GET", f"/v1/scans/{self.group}").json()["scans"]
         return {scan["name"].partition("/")[2]: scan["state"] for scan in listed}
 
+    def saved(self, name):
+        return self.farm.ask("GET", scan_path(f"{self.group}/{name}")).json().get("saved_frames", 0)
+
     def until_saved(self, name, frames):
-        path = scan_path(f"{self.group}/{name}")
-        eventually(lambda: self.farm.ask("GET", path).json().get("saved_frames", 0) >= frames, patience_s=120)
+        eventually(lambda: self.saved(name) >= frames, patience_s=120)
 
     def has_exported(self, path, name, *flags):
         succeeds("reconstruct", path, "--center", 15.5, "--out", own := self.folder.with_name("own.npy"), *flags)
@@ -232,3 +234,34 @@ def test_new_rights_and_other_flags_send_no_old_scan_again(watch, tmp_path):
         file["exchange/data"][7] += 9
     os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
     assert watch.once().returncode == 0 and watch.has_exported(path, "rock~2")
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+@pytest.mark.parametrize("twist", ["other flags", "a flat of zeros"])
+def test_a_scan_that_is_begun_is_carried_on_with_its_own_settings(watch, twist, has_ended):
+    angles, path = ["--angle-range", 0, 172.8, "--planned", 25], watch.folder / "rock"
+    flags = [*angles, "--planned-flats", 4, "--match", "rock"]
+    with contextlib.closing(writers.tiffs(path)) as writer:
+        list(itertools.islice(writer, 12))
+        if twist == "a flat of zeros":
+            tifffile.imwrite(path / "rock_flats_0.tif", 0 * writers.FRAMES["flats"][0])
+        with watch.running(*flags):
+            watch.until_saved("rock", 11)
+        list(itertools.islice(writer, None if has_ended else 6))
+        with watch.running(*flags, *["--filter", "hann"] * (twist == "other flags")):
+            eventually(lambda: watch.saved("rock") > 11 or len(watch.scans()) > 1, patience_s=120)
+            list(writer)
+            eventually(lambda: list(watch.out.glob("rock*.h5")), patience_s=120)
+    assert watch.scans() == {"rock": "complete"}
+    assert watch.has_exported(path, "rock", *angles)
+
+
+def test_a_folder_that_is_renamed_while_it_is_followed_leaves_no_stalled_scan(watch):
+    flags = "--angle-range", 0, 172.8, "--planned", 25, "--planned-flats", 4, "--match", "r*", "--quiet-s", 10
+    with contextlib.closing(writers.tiffs(draft := watch.folder / "r.tmp")) as writer:
+        list(itertools.islice(writer, 12))
+        with watch.running(*flags):
+            eventually(lambda: (draft / "rock_darks_0.tif").touch() or watch.saved("r.tmp"), patience_s=120)
+            list(writer)
+            draft.rename(watch.folder / "r")
+            eventually(lambda: watch.scans() == {"r.tmp": "cancelled", "r": "complete"})

@@ -179,6 +179,7 @@ class Aside(msgspec.Struct, frozen=True, array_like=True):
     folder: str
     number: int
     serial: int
+    may_be_live_view: bool = False
 
 
 class Remark(msgspec.Struct, frozen=True):
@@ -233,6 +234,13 @@ class Assembly(msgspec.Struct):
         self.unseen_after = self.taken
         if self.open:
             self.open.may_lack_its_last = True
+
+    def lend_nothing_across(self, lost: LiveScan) -> None:
+        """For a scan that leaves with no trace. It may have had newer flats or darks than the earlier ones."""
+        self.unseen_after = max(self.unseen_after, lost.number)
+        for scan in self.scans:
+            if scan.number > lost.number and scan.unseen_after is not None:
+                scan.unseen_after = max(scan.unseen_after, lost.number)
 
     def begin(
         self,
@@ -334,9 +342,17 @@ class Assembly(msgspec.Struct):
                 scan.counts["projections"] = scan.projections_so_far
             scan.ended = True
 
-    def set_aside(self, folder: str, frames: Sequence[Frame], why: str | None, is_loss: bool = True) -> None:
+    def set_aside(
+        self,
+        folder: str,
+        frames: Sequence[Frame],
+        why: str | None,
+        is_loss: bool = True,
+        may_be_live_view: bool = False,
+    ) -> None:
         """Frames that cannot be given a place with certainty. Without `why`, the caller reports them itself."""
-        self.aside += [Aside(folder, f.number, f.serial) for f in frames if f.serial is not None and self._is_held(f)]
+        held = filter(self._is_held, frames)
+        self.aside += [Aside(folder, f.number, f.serial, may_be_live_view) for f in held if f.serial is not None]
         if any(frame.serial is None for frame in frames):
             self.remark(f"Some frames for aside/{folder} {NOT_HELD}.", is_loss=True)
         if frames and why:

@@ -69,9 +69,12 @@ class Intake:
         self._spool, self._last_call_s = spool, math.inf
         self._busy_since_s: float | None = None
 
-    def stop(self, drain_s: float) -> None:
+    def stop_listening(self) -> None:
         self.stopping.set()
-        self._last_call_s = time.monotonic() + _LAST_CALL_S
+        self._last_call_s = min(self._last_call_s, time.monotonic() + _LAST_CALL_S)
+
+    def stop(self, drain_s: float) -> None:
+        self.stop_listening()
         asyncio.get_running_loop().call_later(drain_s, self.out_of_time.set)
 
     def hurry(self) -> None:
@@ -162,7 +165,8 @@ class _Bridge:
         self._options, self._spool, self._report = options, spool, Report()
         self._intake = Intake(spool, self._report, options.silence_s)
         self._assembly, self._changed = self._intake.assembly, self._intake.changed
-        self._aside_fails = False
+        self._aside_fails = self._is_draining = False
+        self._ended_earlier = self._ended
         self._uploader = Uploader(client, choices, options.group, spool, self._report, self._changed)
         self._detector = connect(self._intake) if connect else None
         if options.group:  # Only now, since what the detector recalls is the last owner's.
@@ -188,7 +192,8 @@ class _Bridge:
 
     async def _work_and_keep(self) -> None:
         try:
-            await run_together(self._listen_and_drain(), self._uploader.run(), self._keep_writing_aside())
+            helpers = self._uploader.run(), self._keep_writing_aside(), self._stop_after_scans()
+            await run_together(self._listen_and_drain(), *helpers)
         except Exception:
             await self._spool.buffer.flush()  # A fault of ours must not cost frames.
             await self._spool.save()
@@ -197,21 +202,30 @@ class _Bridge:
 
     async def _listen_and_drain(self) -> None:
         if self._detector:
-            await run_together(self._detector.listen(), self._stop_after_scans(), self._spool_when_overdue())
+            await run_together(self._detector.listen(), self._spool_when_overdue())
             self._intake.settle()
         await run_together(self._until_drained(), wait_until_set(self._intake.out_of_time, None))
 
     def _stop(self) -> None:
-        if self._intake.stopping.is_set():
+        if self._is_draining:
             self._intake.hurry()
             return
+        self._is_draining = True
         log.info("Stopping. What is not delivered in %g s, or at a second signal, is kept.", self._options.drain_s)
         self._intake.stop(self._options.drain_s)
 
+    @property
+    def _ended(self) -> int:
+        return self._assembly.taken - bool(self._assembly.open)
+
     async def _stop_after_scans(self) -> None:
-        while self._options.scans is None or self._report.new_scans < self._options.scans:
+        """It takes no more than those, but has any time to deliver them."""
+        wanted = self._options.scans or math.inf
+        while self._report.new_scans < wanted:
+            if self._ended - self._ended_earlier >= wanted:
+                self._intake.stop_listening()
             await asyncio.sleep(0.02)
-        if not self._intake.stopping.is_set():
+        if not self._is_draining:
             self._stop()
         await asyncio.Future()
 

@@ -33,8 +33,8 @@ log = logging.getLogger(__name__)
 
 Fate = Literal["saved", "set aside", "live view", "dropped with their scan", "lost"]
 
-SPILL_AFTER_S = 5.0
-"""A frame that has waited this long is synced, so that a power cut during an outage loses little."""
+SPILL_AFTER_S = 1.0
+"""A frame that has waited this long is synced, so that a power cut loses little. A sound cluster answers sooner."""
 KEEP_FREE_BYTES = 256 << 20
 _DRAFTERS, _SYNCERS, _ERASERS = 3, 8, 2
 _BATCH_FRAMES, _BATCH_BYTES, _GATHER_S = 64, 1 << 20, 0.02
@@ -149,6 +149,9 @@ class FrameBuffer:
             raise
         return copies
 
+    def holds(self, serial: int) -> bool:
+        return serial in self._in_memory or serial in self.on_disk
+
     def is_in_the_way(self, serial: int) -> bool:
         """It takes up memory that is running out, and the disk does not take it."""
         return serial in self._in_memory and self._disk_fails and self._held_bytes > self._limit_bytes / 2
@@ -157,7 +160,7 @@ class FrameBuffer:
         """A frame that found no room, and so has no serial number, counts as lost until it proves to be live view."""
         if serial is None:
             self.fates.update({"lost": -1, fate: 1})
-        elif serial in self._in_memory or serial in self.on_disk:
+        elif self.holds(serial):
             self.fates[fate] += 1
             if serial in self._in_memory:
                 self._released_s = time.monotonic()

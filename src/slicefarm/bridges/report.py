@@ -62,15 +62,23 @@ class Report:
             return
         rerun = shlex.join(["slicefarm", "rerun", scan.name, f"{scan.name.partition('/')[2]}-incomplete"])
         advice = f"Once it has, reconstruct it from the rest with: {rerun} --incomplete"
+        if lacking := [kind for kind in FRAME_KINDS[:2] if _lacks_all(scan, kind)]:
+            advice = f"It has no {lacking[0]}, so then take another scan's with: {rerun} --incomplete --flats-from SCAN"
+        elif scan.settings.is_series:
+            advice = "Its whole volumes turn final."
         text = (
             f"{scan.name}: {sum(map(len, lost.values()))} of {frames} frames are lost. {' '.join(causes)} The scan "
-            f"will stall on the cluster. {'Its whole volumes turn final.' if scan.settings.is_series else advice}"
+            f"will stall on the cluster. {advice}"
         )
         self.remark(Remark(text, is_loss=True))
 
     def abandoned(self, scan: LiveScan, why: str) -> None:
         self.count(scan)
         self.remark(Remark(f"{scan.name}: Its remaining frames were dropped. {why}", is_loss=True))
+
+    def vanished(self, scan: LiveScan) -> None:
+        self.count(scan)
+        self.remark(Remark(f"{scan.name}: None of its frames is left in the spool, so it is lost.", is_loss=True))
 
     def kept(self, scan: LiveScan) -> None:
         """At the end, for a scan that stays in the spool."""
@@ -95,6 +103,11 @@ class Report:
         has_lost = bool(self._losses or counts["lost"])
         log.info("Stopped after %d scans, %s.", self.scans, "with losses, as above" if has_lost else "with no loss")
         return LOST_STATUS if has_lost else KEPT_STATUS if self._kept or kept else 0
+
+
+def _lacks_all(scan: LiveScan, kind: FrameKind) -> bool:
+    lost = {index for slots in scan.lost.values() for its_kind, index in slots if its_kind == kind}
+    return bool(lost and scan.settings and len(lost) == scan.settings.count(kind))
 
 
 def _listed(slots: Iterable[tuple[FrameKind, int]]) -> str:

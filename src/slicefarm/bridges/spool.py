@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import shutil
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -43,6 +44,7 @@ class Spool:
         self._drafter, self.has_changed = ThreadPoolExecutor(1), asyncio.Event()
         self.protocol_memory: Callable[[], tuple[bytes, list[Frame]]] | None = None
         self._saving, self._saved, self._save_fails = asyncio.Lock(), b"", False
+        self._live_view_bytes = 0
 
     def _take_up_latest(self) -> None:
         """The frames that came after a killed bridge's last state. Each says itself what it is."""
@@ -152,7 +154,10 @@ class Spool:
         return failure
 
     def _write_tiff(self, aside: Aside, pixels: Packed) -> None:
+        if aside.may_be_live_view and self._live_view_bytes >= shutil.disk_usage(self.folder).free:
+            raise UnusableError("its ImageMode is no scan's, and such frames have taken half of the disk's room")
         require_room(self.folder, pixels.shape.size)
+        self._live_view_bytes += pixels.shape.size * aside.may_be_live_view
         file = self.folder / "aside" / aside.folder / f"{aside.number:06}.tiff"
         file.parent.mkdir(parents=True, exist_ok=True)
         # Ids can repeat, where they restart.

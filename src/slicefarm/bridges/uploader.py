@@ -111,23 +111,30 @@ class Uploader:
             if (taken := scan.counts["projections"]) < settings.angles and not scan.may_lack_its_last:
                 await self._retrying(lambda: self._client.finish(scan.name, taken))
         except Problem as problem:
+            if scan.ended and not (scan.settings or any(self._spool.buffer.holds(it) for *_, it in scan.unsaved())):
+                self._report.vanished(scan)
+                return self._forget(scan)
             is_unwanted = bool(scan.settings) and problem.code in ("cancelled", "deleted") and await self._is_over(scan)
             log.error("%s: %s%s", scan.name, problem, "" if is_unwanted else " Its frames are kept in the spool.")
             if not is_unwanted:
                 self._refused.add(id(scan))
                 await self._changed.until(lambda: scan.ended or None)
-                self._report.count(scan)
-                return
+                return self._report.count(scan)
             await self._changed.until(lambda: self._drop_frames(scan) or None)
             self._report.abandoned(scan, problem.detail)
         else:
             self._report.delivered(scan)
+        self._forget(scan)
+        return self._spool.state.lenders.add(scan, is_unwanted, self._scans)
+
+    def _forget(self, scan: LiveScan) -> None:
+        if not scan.settings:
+            self._spool.state.assembly.lend_nothing_across(scan)
         self._hopeless.discard(id(scan))
         self._checked.discard(id(scan))
         self._unreconciled.discard(id(scan))
         self._unreadable_since_s.pop(id(scan), None)
         self._scans[:] = [other for other in self._scans if other is not scan]
-        self._spool.state.lenders.add(scan, is_unwanted, self._scans)
 
     async def _open(self, scan: LiveScan) -> ScanSettings:
         if scan.settings:
@@ -136,7 +143,8 @@ class Uploader:
         if id(scan) not in self._checked:
             await self._leave_out_damaged(scan)
             self._checked.add(id(scan))
-        later = self._choices if self._group in (None, scan.group) else Choices(recipe={})
+        groups = {self._group} if self._group else {name.partition("/")[0] for name in self._choices.named_lenders}
+        later = self._choices if groups <= {scan.group} else Choices(recipe={})
         if scan.chosen:
             own = Choices(**scan.chosen)
         else:

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
-from slicefarm.detector.joining import saved_frames, until_quiet
+from slicefarm.detector.joining import declarations, saved_frames, until_quiet, with_recipe_of
 from slicefarm.detector.schedule import Frame, frames_of
 from slicefarm.detector.stream import frames_held
 from slicefarm.detector.submission import send_rounds, vet_frames, when_there_is_room
@@ -31,7 +31,6 @@ from slicefarm.sources.files import FileScan
 from slicefarm.sources.files.comparison import CHANGED, Guard, differences
 from slicefarm.sources.files.contents import listed
 from slicefarm.sources.files.growing import GrowingScan
-from slicefarm.sources.files.plans import NO_MATTER, unlike
 from slicefarm.sources.files.settling import overwritten_head, rest_after_s
 from slicefarm.sources.files.stamps import stamp_of
 from slicefarm.sources.source import Pixels
@@ -83,6 +82,7 @@ class Follower:
     """A writer that changes nothing for `quiet_s` is taken to have ended, or died.
 
     `record` is called with False once a growing scan is open, and with True before the follower itself cancels it.
+    With `keeps_recipe`, a scan that is begun goes on even if it had other flags.
     """
 
     def __init__(
@@ -94,10 +94,11 @@ class Follower:
         quiet_s: float,
         on_progress: Callable[[int, int], object] = lambda done, total: None,
         record: Callable[[bool], Awaitable[object]] = lambda gives_up: asyncio.sleep(0),
+        keeps_recipe: bool = False,
     ) -> None:
         self._client, self._scan, self._growing, self._reuse = client, scan, growing, reuse
         self._quiet_s, self._on_progress, self._path = quiet_s, on_progress, growing.path
-        self._reader, self._record = ThreadPoolExecutor(1), record
+        self._reader, self._record, self._keeps_recipe = ThreadPoolExecutor(1), record, keeps_recipe
         self._sent = self._frames = 0
 
     async def run(self) -> ScanSettings:
@@ -148,16 +149,25 @@ class Follower:
         try:
             return settings, await self._client.open(self._scan, settings)
         except Problem as problem:
-            if problem.code == "conflict" and not unlike(
-                begun := (await self._client.recipe(self._scan)).settings, settings, jitters
-            ):
-                settings = replace(settings, **{name: getattr(begun, name) for name in NO_MATTER})
-            elif problem.status == 429:
-                log.warning("%s The frames are safe in their files, so the scan goes without a deadline.", problem)
-                settings = replace(settings, deadline_s=MAX_DEADLINE_S)
-            else:
+            if problem.code == "conflict" and (begun := await self._join(settings, jitters)):
+                return begun, False
+            if problem.status != 429:
                 raise
+            log.warning("%s The frames are safe in their files, so the scan goes without a deadline.", problem)
+        settings = replace(settings, deadline_s=MAX_DEADLINE_S)
         return settings, await when_there_is_room(lambda: self._client.open(self._scan, settings))
+
+    async def _join(self, own: ScanSettings, jitters: Mapping[str, float]) -> ScanSettings | None:
+        recipe, choices = await self._client.recipe(self._scan), self._growing.choices
+        own = with_recipe_of(recipe, own, choices) if self._keeps_recipe else own
+        for settings in declarations(recipe.settings, own, choices, jitters):
+            try:
+                await self._client.open(self._scan, settings)
+                return settings
+            except Problem as problem:
+                if problem.code != "conflict":
+                    raise
+        return None
 
     async def _follow(self, planned: FileScan) -> ScanSettings:
         """As for a finished file, the saved frames are compared first, and the last waits for all others."""

@@ -1,16 +1,51 @@
 """What a scan holds already, for a sender that did not create it."""
 
 import asyncio
+import contextlib
 import logging
+from collections.abc import Iterator, Mapping
+
+from msgspec import UNSET
+from msgspec.structs import fields, replace
 
 from slicefarm.client import AsyncClient
 from slicefarm.detector.schedule import Frame, frames_of
+from slicefarm.model.blanks import without_notes_on_blanks
+from slicefarm.model.errors import Problem
+from slicefarm.model.processing import SETTINGS, given
+from slicefarm.model.recipe import Recipe
 from slicefarm.model.scan import ScanSettings
+from slicefarm.sources.files.choices import Choices
+from slicefarm.sources.files.plans import NO_MATTER, unlike
 
 log = logging.getLogger(__name__)
 
 _QUIET_S = 2.5  # A status may trail acknowledgements by 2 s.
 _ASKED_AT_ONCE = 64
+
+
+def with_recipe_of(begun: Recipe, own: ScanSettings, choices: Choices) -> ScanSettings:
+    """In place of today's flags. What the file itself says stays."""
+    unsaid = {field.name for field in fields(own) if getattr(own, field.name) == field.default} | given(choices).keys()
+    theirs = {name: getattr(begun.settings, name) for name in SETTINGS if name in unsaid}
+    with contextlib.suppress(Problem):
+        return replace(own, **theirs | ({"center": None} if begun.search and "center" in unsaid else {}))
+    return own
+
+
+def declarations(
+    begun: ScanSettings, own: ScanSettings, choices: Choices, jitters: Mapping[str, float]
+) -> Iterator[ScanSettings]:
+    """What this file's scan may have been declared with. A recipe also has what the cluster has found out since."""
+    if unlike(begun, own, jitters):
+        return
+    own = replace(own, **{name: getattr(begun, name) for name in NO_MATTER})
+    is_assumed = begun.center is not None and own.center_guess == (own.columns - 1) / 2
+    for each in [own, replace(own, center_guess=UNSET)] if is_assumed else [own]:
+        yield each
+        if (notes := without_notes_on_blanks(each.notes)) != each.notes:
+            skips = {name: getattr(choices, name) or () for name in ("skip_flats", "skip_projections")}
+            yield replace(each, notes=notes, blank_projections=UNSET, **skips)
 
 
 async def until_quiet(client: AsyncClient, scan: str) -> None:

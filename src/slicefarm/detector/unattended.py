@@ -36,7 +36,7 @@ from slicefarm.sources.files.assembly import SOURCE_FILE
 from slicefarm.sources.files.comparison import CHANGED, Guard, digest_of_pixels
 from slicefarm.sources.files.growing import GrowingScan
 from slicefarm.sources.files.plans import unlike
-from slicefarm.sources.files.stamps import Stamps
+from slicefarm.sources.files.stamps import Stamps, stamp_of
 
 _UNFINISHED, _WHOLE = ("acquiring", "stalled"), ("reconstructing", "complete")
 _COMPARED_AT_ONCE = 8
@@ -79,11 +79,11 @@ class Unattended:
             return needs
         if phase == "quiet" or (phase == "resting" and rest_s <= known.rest_s):
             scan = await self._send_finished(phase)
-        elif math.isinf(rest_s) and self._growing.survey().awaits_projections:
-            scan = await self._follow()
+        elif math.isinf(rest_s) and (seen := self._growing.survey()).plan and seen.awaits_projections:
+            scan = await self._follow(seen.plan)
         return scan or needs
 
-    async def _follow(self) -> str | None:
+    async def _follow(self, plan: FileScan) -> str | None:
         """After a scan that the user has ended, only the finished file shows whether it holds another."""
         was_ended = False
         async for scan, state in self._names():
@@ -94,10 +94,13 @@ class Unattended:
                     await (await self._follower(scan)).run()
                     return scan
                 except Problem as problem:
+                    if problem.code == "invalid" and not stamp_of(self._growing.path):
+                        await self._give_up(plan, scan)
                     if problem.code in ("invalid", CHANGED, "cancelled", _DELETED):  # It is read again at its end.
                         break
                     if problem.code != "conflict":
                         raise
+                    await self._give_up(plan, scan)
             was_ended = state == _DELETED or (state == "cancelled" and await self._note(scan) != _GIVEN_UP)
         return None
 
@@ -125,9 +128,8 @@ class Unattended:
                     if phase != "quiet" and await self._new_beginning(guard, scan):
                         return None
                     earlier.append(scan)
-                elif state in _UNFINISHED and await self._has_its_path(guard.source, scan):
-                    await self._write_note(scan, _GIVEN_UP)
-                    await self._client.cancel(scan)  # It can never be finished, and would keep its room.
+                if state in _UNFINISHED:
+                    await self._give_up(guard.source, scan)
         raise AssertionError("the names never end")
 
     async def _sends(self, guard: Guard, scan: str) -> bool:
@@ -146,7 +148,7 @@ class Unattended:
 
         reuse = await reuse_for(self._client, scan, self._reuse)
         growing = GrowingScan(self._growing.path, self._growing.choices, self._growing.planned)
-        return Follower(self._client, scan, growing, reuse, self._quiet_s, record=record)
+        return Follower(self._client, scan, growing, reuse, self._quiet_s, record=record, keeps_recipe=True)
 
     async def _names(self) -> AsyncIterator[tuple[str, str]]:
         for number in itertools.count(1):
@@ -226,9 +228,12 @@ class Unattended:
             return None
         return Link.from_text(unquote(url.split("/")[-2])).blob.rpartition(".")[2]
 
-    async def _has_its_path(self, source: FileScan, scan: str) -> bool:
-        own = (source.settings.metadata or {}).get(SOURCE_FILE)
-        return bool(own) and (await self._client.status(scan)).metadata.get(SOURCE_FILE) == own
+    async def _give_up(self, source: FileScan, scan: str) -> None:
+        """Cancels an unfinished scan of this path. It can never be finished, and would keep its room."""
+        own, status = (source.settings.metadata or {}).get(SOURCE_FILE), await self._client.status(scan)
+        if own and status.metadata.get(SOURCE_FILE) == own and status.state in _UNFINISHED:
+            await self._write_note(scan, _GIVEN_UP)
+            await self._client.cancel(scan)
 
     async def _note(self, scan: str) -> str:
         path = await self._note_path(scan)

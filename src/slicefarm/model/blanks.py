@@ -60,3 +60,7 @@ def as_chosen(settings: ScanSettings, positions: Collection[int]) -> ScanSetting
     chosen = tuple(index for index in settings.skip_projections if index not in added)
     others = tuple(index for index in settings.blank_projections or () if index not in added)  # As from 0.7.0.
     return replace(settings, skip_projections=chosen, blank_projections=others or UNSET, notes=tuple(notes))
+
+
+def without_notes_on_blanks(notes: tuple[str, ...]) -> tuple[str, ...]:
+    return tuple(note for note in notes if not note.startswith(tuple(map(_NOTE.format, SKIPPED_KINDS))))

@@ -95,6 +95,10 @@ class Memory(msgspec.Struct):
     is_on_duty: bool = False
     """Nobody has stopped the bridge since the last series began, so one that it misses is a loss."""
 
+    def put_off(self, series_id: int) -> None:
+        """The parts that were due from this id on come one series later."""
+        self.to_follow = [(kind, due + (due >= series_id), first_slot) for kind, due, first_slot in self.to_follow]
+
     def upgrade(self, assembly: Assembly) -> None:
         """For one that an earlier release wrote."""
         for part in self.waiting:

@@ -8,7 +8,7 @@ unless the user said that they follow the projections.
 import bisect
 import dataclasses
 
-from slicefarm.bridges.assembly import SPARED, UNHEARD, Assembly, Frame, Owner, References
+from slicefarm.bridges.assembly import SPARED, UNHEARD, Assembly, Frame, LiveScan, Owner, References
 from slicefarm.bridges.dectris import leading
 from slicefarm.bridges.dectris.memory import Memory, Part, Series, SeriesOptions
 from slicefarm.bridges.dectris.messages import Image, Marker, Message, Start
@@ -199,6 +199,8 @@ class Sorter:
         series.parts = _parts(series, [(kind, ids[kind]) for kind in FRAME_KINDS if ids[kind]])
         for waiting in self.memory.waiting:
             waiting.invalid_after += not series.parts
+        if not series.parts:  # It takes no place in the order.
+            self.memory.put_off(series.key[0])
         for part in series.parts:
             for image_id in filter(series.unsorted.__contains__, part.ids):
                 self._route(series, start, *series.unsorted.pop(image_id), follows=len(series.parts) == 1)
@@ -231,13 +233,18 @@ class Sorter:
         return series.owner or self._assembly.owner
 
     def _begin_references(self, series: Series, part: Part, follows: bool) -> None:
-        scan, to_follow = self._assembly.open, self.memory.to_follow
+        """Marked ones may close a scan in several short series, up to the given count."""
+        scan, to_follow, is_alone = self._assembly.open, self.memory.to_follow, len(series.parts or ()) == 1
         for place, (kind, series_id, first_slot) in enumerate(to_follow):
             if not (follows if scan else first_slot == SPARED and series_id == part.series_id):
                 continue
             # Where a kind comes both before and after, only the series id tells one from the other.
             in_turn = series_id == part.series_id
             if first_slot is None and scan and kind not in scan.uncounted:  # `deliver` has sent the scan without.
+                continue
+            room = _room(scan, kind, first_slot) if scan and first_slot is not None and first_slot < SPARED else None
+            is_rest = room is not None and room < self._given.counts.get(kind, 0)
+            if is_rest and len(part.ids) > (room or 0):
                 continue
             is_in_place = part.kind is None and in_turn and len(part.ids) == self._given.counts.get(kind)
             if is_in_place or (part.kind == kind and (in_turn or kind not in self._given.before)):
@@ -248,7 +255,10 @@ class Sorter:
                 if first_slot is None and scan:
                     scan.uncounted.remove(kind)
                     part.first_slot = self._assembly.expect(kind, len(part.ids))
-                elif (count := self._given.counts.get(kind)) not in (None, len(part.ids)):
+                elif scan and first_slot is not None and is_alone and len(part.ids) < _room(scan, kind, first_slot):
+                    self.memory.put_off(part.series_id + 1)
+                    self.memory.to_follow.insert(0, (kind, part.series_id + 1, first_slot + len(part.ids)))
+                elif not is_rest and (count := self._given.counts.get(kind)) not in (None, len(part.ids)):
                     text = f"Series {part.series_id} has {len(part.ids)} {kind}, but --{kind} is {count}."
                     self._assembly.remark(text)
                 return
@@ -339,6 +349,10 @@ class Sorter:
         if series.fault:
             self._assembly.lose_track()
         self._assembly.set_aside(series.label, [frame], None)
+
+
+def _room(scan: LiveScan, kind: FrameKind, first_slot: int) -> int:
+    return scan.counts[kind] + scan.left_out.get(kind, 0) - first_slot
 
 
 def _parts(series: Series, cut: Cut) -> list[Part]:

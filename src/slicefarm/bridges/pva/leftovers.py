@@ -35,7 +35,8 @@ class Leftovers:
                 if is_loss:  # It may go on for a whole scan, and someone may be able to mend it.
                     self._assembly.remark(f"Frames from {tick.frame.number} on are refused, since {why}.")
             self._aside.numbers.append(tick.frame.number)
-            self._assembly.set_aside(_folder(self._aside.first), [tick.frame], None)
+            folder = _folder(self._aside.first)
+            self._assembly.set_aside(folder, [tick.frame], None, may_be_live_view=tick.marks.role == "other")
             if is_loss:
                 self._assembly.lose_track()
 

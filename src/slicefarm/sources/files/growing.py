@@ -41,6 +41,8 @@ _Whole = Callable[[FrameKind, int], Frame | None]
 """Gives a frame of the files, if it is whole."""
 _FIRST: Slot = "projections", 0
 _OPEN = "Its writer has not closed it."
+_THETA_S, _THETA_SHARE = 10, 1 / 6
+"""tomoscan adds its angles as soon as it has closed the file. A longer `quiet_s` allows for a slower writer."""
 _SHORT = "It has fewer frames than were planned."
 
 
@@ -158,7 +160,8 @@ class GrowingScan:
             if is_dir(self.path):  # Another scan may be under way beside it.
                 self.stamps = {str(path): self._tiffs.stamp(path) for path in scan.files}
             if not self._is_open and (contents.recorded() or (self._has_its_end(look, scan) and self._is_full(scan))):
-                return rest_after_s(self._longest_pause_s(scan, quiet_s))
+                theta_s = max(_THETA_S, quiet_s * _THETA_SHARE) if self._may_get_theta(look) else 0
+                return max(theta_s, rest_after_s(self._longest_pause_s(scan, quiet_s)))
         return math.inf
 
     @property
@@ -176,11 +179,12 @@ class GrowingScan:
         has_gaps = any(len(list(filter(None, look.frames(kind)))) < number for kind, number in wanted.items())
         return has_gaps or reach(look.frames("projections")) < count
 
-    def _has_its_end(self, look: Look, scan: FileScan) -> bool:
-        """Angles that grow with the frames fit them at every pause. tomoscan adds its own after closing the file."""
+    def _may_get_theta(self, look: Look) -> bool:
         are_given = self.choices.angles or self.choices.angle_range
-        if not are_given and look.contents.rotation() and not look.contents.angles():
-            return False
+        return bool(not are_given and look.contents.rotation() and not look.contents.angles())
+
+    def _has_its_end(self, look: Look, scan: FileScan) -> bool:
+        """Angles that grow with the frames fit them at every pause."""
         if self._count or self.digests:
             return True
         if np.ptp(scan.settings.first_volume.angles_deg) <= NEARLY_HALF_A_TURN_DEG:

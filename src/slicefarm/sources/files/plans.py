@@ -5,6 +5,7 @@ from collections.abc import Mapping
 import numpy as np
 
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.sectors import assumed_center
 from slicefarm.sources.files.angle_steps import TURN_RAD, while_moving
 from slicefarm.sources.files.assembly import FRAME_RANGES, SOURCE_FILE
 from slicefarm.sources.files.choices import Choices
@@ -45,7 +46,10 @@ def unlike(planned: ScanSettings, found: ScanSettings, jitters: Mapping[str, flo
         off_deg = np.abs(np.subtract(planned.angles_deg, found.angles_deg)).max(initial=0)
         if off_deg > _SAME_DEG:
             words["angles_deg"] = f"angles that differ by up to {off_deg:.3g} degrees"
-    apart = NO_MATTER | _BLANKS | ({"center"} if found.center is None else set())  # The cluster may have found it.
+    apart = NO_MATTER | _BLANKS
+    if found.center is None:  # The cluster may have found it.
+        is_assumed = planned.center_guess == assumed_center(found)
+        apart |= {"center", "center_guess"} if is_assumed else {"center"}
     for name in planned.__struct_fields__:
         if name not in apart and getattr(planned, name) != getattr(found, name):
             words[name] = f"{name} {getattr(found, name)} in place of {getattr(planned, name)}"

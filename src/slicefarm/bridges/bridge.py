@@ -166,7 +166,7 @@ class _Bridge:
         self._intake = Intake(spool, self._report, options.silence_s)
         self._assembly, self._changed = self._intake.assembly, self._intake.changed
         self._aside_fails = self._is_draining = False
-        self._ended_earlier = self._ended
+        self._ended_earlier = 0
         self._uploader = Uploader(client, choices, options.group, spool, self._report, self._changed)
         self._detector = connect(self._intake) if connect else None
         if options.group:  # Only now, since what the detector recalls is the last owner's.
@@ -184,6 +184,7 @@ class _Bridge:
             self._assembly.stop_awaiting()  # Or it could not be declared.
         self._intake.settle()
         self._report.carry_on(self._assembly.scans)
+        self._ended_earlier = self._ended
         if self._assembly.scans:
             log.info("Carrying on with %d scans from %s.", len(self._assembly.scans), self._spool.folder)
         keepers = self._spool.buffer.keep_spilling(), self._spool.keep_drafting(), self._keep_saving()

@@ -17,6 +17,6 @@ Of 40 simulated scans each, with stamps that scatter over 0.08 periods, so many 
 | 5% | 50 | 9 | 2 |
 | 10% | 100 | 18 | 4 |
 
-**Cost.** Stamps that catch up by under 0.06 periods a frame are taken for an ignored trigger. Most already were, and so are many at 0.1. That and the strong, quick ripples are known issues.
+**Cost.** Stamps that catch up by under 0.06 periods a frame are taken for an ignored trigger. Most already were, and so are many at 0.1. That and the strong, quick ripples were [mended later](bug-ignored-trigger-among-uneven-stamps.md).
 
 **Test.** `test_a_stage_that_gains_speed_does_not_make_up_for_an_ignored_trigger`.

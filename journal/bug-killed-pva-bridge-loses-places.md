@@ -10,6 +10,6 @@ Admitted in the manual, and shown by a model testing the bridges from outside, w
 A first version also asked that the frame before it had a place. At that rate some frame is always waiting, so none ever got one. The script now passed six runs of six.
 
 **What is left.** Flats, darks, a scan's first and last projections, and those of a camera with no counter still go aside. A bridge that is behind still loses its queue, which [no design can keep](spool-drafts.md#what-no-bridge-can-keep).
-A power cut still takes the unsaved frames of the last 5 s. Syncing sooner was not tried.
+A power cut takes [about the last second](bug-power-cut-takes-five-seconds.md).
 
 **Test.** `tests/bridges/test_pva_kills.py`.

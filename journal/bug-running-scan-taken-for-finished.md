@@ -15,3 +15,6 @@ A TIFF that ends in zeros now counts its 2 s from its own time, and not from eac
 **Cost.** A followed scan ends at least 2 s later. `watch` now waits for `--quiet-s` if a closed file can grow and has no plan, lacks its `theta`, or ends in darks of zeros. A retake that is given up half way leaves a folder that is itself a mixture, and that is sent as `submit` would send it.
 
 **Tests.** `tests/sources/test_endings.py`, `tests/system/test_random_writers.py`, and `test_a_change_of_a_linked_file_is_noticed`.
+
+**What no rule can see.** Files whose writer has paused are the same, byte for byte, as those of a writer that has ended there. So a pause beyond `--quiet-s`, or beyond the rest after the planned end, passes for the end, and `watch` sends the grown files again.
+More frames within that time cancel a followed scan, as `test_a_folder_that_goes_on_after_its_planned_end_does_not_turn_final` shows.

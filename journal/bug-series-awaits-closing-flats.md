@@ -9,6 +9,10 @@ Found by a model testing the bridges from outside, with `series_stopped_early_aw
 **Fix.** A series that has leading flats or darks is declared with those alone. Closing ones are kept as TIFFs in `aside/closing`, and count as no loss. Its volumes now also turn final while it runs.
 Holding the series in the spool until its end would have kept them in use, but given no live volumes.
 
-**Cost.** A whole series no longer averages its closing flats in. One with only closing flats or darks still stalls if it is stopped, and so does one that was declared before the upgrade.
+**Cost.** A whole series no longer averages its closing flats in. That cost is needed: a final volume cannot change, so one that turns final during the series cannot use later flats. A series that was declared before the upgrade still stalls if it is stopped.
+
+**If all of a kind come last,** and the series is stopped without them, they were never taken. No bridge can give its true volumes, and a dark level of zero is [a wrong answer](bug-unfitting-darks-taken-as-zero.md).
+The log had said "Its whole volumes turn final". It now gives the re-run that takes another scan's flats and darks, and the last test of `tests/bridges/test_stranding.py` follows that advice. That test replaces an expected failure which asked for volumes without darks.
+Keeping such a series in the spool until its end was not chosen, since its frames would have one copy for all that time.
 
 **Tests.** The last two of `tests/bridges/test_windows.py`.

@@ -205,6 +205,51 @@ def late_for_a_while(gain):
     return fly([min(max(1 - (index - 60) * gain, 0), 1) * (index >= 40) for index in range(100)])
 
 
-@pytest.mark.parametrize("gain", [0.3, 0.9])
+@pytest.mark.parametrize("gain", [0.05, 0.1, 0.3, 0.9])
 def test_stamps_that_stay_late_for_a_while_before_they_catch_up_cost_no_frame(gain):
     assert late_for_a_while(gain).stop() == {0: []}
+
+
+def test_scattered_stamps_hide_no_ignored_trigger():
+    for seed in range(20):
+        draw = random.Random(seed)
+        delays = [draw.uniform(0, 0.5) for _ in range(100)]
+        assert fly(delays).stop() == {0: []}
+        assert fly(delays, [50]).stop() == {0: projections(*range(50, 100))}
+
+
+@pytest.mark.parametrize(("ripple", "cycle", "late"), [(0.1, 40, 0.2), (0.05, 50, 0.08), (0.1, 100, 0.08)])
+def test_nor_does_a_quick_ripple(ripple, cycle, late):
+    assert rippled(ripple, cycle, late=late).stop() == {0: []}
+    for first in range(20, 350, 10):
+        assert rippled(ripple, cycle, [first], late).stop() == {0: projections(*range(first, 360))}
+
+
+@pytest.mark.parametrize(("pause_s", "is_doubted"), [(0.02, False), (0.04, True), (0.05, False), (3, False)])
+def test_without_tomoscan_a_pause_that_could_be_an_ignored_trigger_is_listed(pause_s, is_doubted):
+    beamline = Beamline("End", "None", tomoscan=False, variables={"NumAngles": 100})
+    beamline.scan(steps_s=[0.02] * 50 + [pause_s] + [0.02] * 49)
+    assert beamline.stop() == {0: []}
+    assert beamline.reports_loss == ("from projection 50 on" in beamline.log) == is_doubted
+
+
+@pytest.mark.parametrize("restart_at", [None, 1])
+def test_an_id_that_the_counter_skips_before_the_first_projection_is_listed(restart_at):
+    (beamline := Beamline(restart_at=restart_at)).scan()
+    start = beamline.start_camera
+
+    def start_and_discard(kind, length):
+        start(kind, length)
+        beamline.next_id += kind == "projections"
+
+    beamline.start_camera = start_and_discard
+    beamline.scan()
+    assert beamline.stop() == {0: [], 1: []}
+    assert ["discarded" in " ".join(scan.notes) for scan in beamline.assembly.scans] == [False, True]
+
+
+@pytest.mark.parametrize("scatter", [0.1, 0.9])
+def test_stamps_that_are_too_uneven_to_check_are_listed(scatter):
+    draw = random.Random(0)
+    (beamline := fly([draw.uniform(0, scatter) for _ in range(100)])).stop()
+    assert ("too uneven" in beamline.log) == (scatter > 0.5)

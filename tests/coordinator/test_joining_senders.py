@@ -5,6 +5,7 @@ from unittest.mock import patch
 from aiohttp.test_utils import make_mocked_request
 
 from slicefarm.coordinator.api import public
+from slicefarm.model.messages.stores import Conflict
 from tests.coordinator.stage import Stage, record_frames, settings
 from tests.coordinator.terms import next_term
 from tests.coordinator.test_blocks import projections
@@ -20,3 +21,76 @@ async def test_the_status_then_counts_the_frames_that_no_store_has_reported_yet(
         with patch.object(public, "read_json", return_value=declared):
             assert (await public.put_scan(term, request)).status == 200
         assert (await term.status("g/a")).saved_frames == 29
+
+
+class Joined:
+    """A scan that had ten of its thirty projections when a sender joined it."""
+
+    def __init__(self):
+        self.stage = Stage()
+        self.scan = self.stage.accept("g/a", settings(2, 16, 30))
+        self.stage.save(self.scan, [slot for slot in self.scan.unsaved if not slot.startswith("projections")])
+        self.adds(10)
+        self.stage.wait(2)
+        self.joins()
+
+    def joins(self):
+        self.stage.farm.joins.sender_joined(self.scan)
+
+    def adds(self, count):
+        for slot in list(self.scan.unsaved)[:count]:
+            self.stage.save(self.scan, [slot])
+            self.stage.wait(0.1)
+
+    def is_refused(self, *indexes, ago_s=0):
+        at = {"first": self.stage.farm.unix_s - ago_s}
+        self.stage.stores = {"conflicts": [Conflict(self.scan.id, f"projections/{index}", at) for index in indexes]}
+        self.stage.stores_report()
+        self.stage.stores = {}
+
+    def has_failed(self):
+        assert not self.scan.unsaved and (self.scan.header.ended or self.stage.farm.joins.holds_back(self.scan))
+        self.stage.wait(1.2)
+        assert not self.stage.farm.joins.holds_back(self.scan)
+        return self.scan.header.phase == "failed"
+
+
+def test_a_refusal_just_after_the_last_gap_fails_the_scan():
+    (story := Joined()).adds(20)
+    story.is_refused(9)
+    assert story.has_failed()
+
+
+def test_so_does_a_sender_that_goes_on_through_its_refusals():
+    (story := Joined()).is_refused(*range(10))
+    story.adds(20)
+    assert story.has_failed()
+
+
+def test_a_later_sender_cannot_complete_what_a_retake_has_added_to():
+    (story := Joined()).adds(5)
+    story.is_refused(9)
+    story.joins()
+    story.adds(15)
+    assert story.has_failed()
+
+
+def test_a_live_sender_outlasts_another_that_gives_up_at_its_first_refusal():
+    (story := Joined()).adds(2)
+    story.is_refused(0)
+    story.adds(18)
+    assert not story.has_failed()
+
+
+def test_a_paused_sender_goes_on_after_a_retake_that_added_nothing():
+    (story := Joined()).is_refused(*range(10))
+    story.stage.wait(2)
+    story.adds(20)
+    assert not story.has_failed()
+
+
+def test_refusals_of_the_joiners_own_frames_or_from_before_it_show_nothing():
+    (story := Joined()).adds(20)
+    story.is_refused(12, 13)
+    story.is_refused(0, 1, ago_s=3)
+    assert not story.has_failed()

@@ -1,4 +1,4 @@
 from tests.client.fakes import fakes
-from tests.system.conftest import start_farm
+from tests.system.conftest import farm, start_farm
 
-__all__ = ["fakes", "start_farm"]
+__all__ = ["fakes", "farm", "start_farm"]

@@ -10,6 +10,11 @@ import pytest
 from slicefarm import AsyncClient, Problem
 from slicefarm.sources.source import read_frame
 from tests.detector.test_one_name import FRAMES, PROJECTIONS, REFERENCES, SETTINGS, File, held, interrupted
+from tests.system.farm import scan_path
+from tests.system.scans import random_scan
+
+SLOW = SETTINGS.changed({"fps": 0.5})
+"""So that a busy machine keeps within its frame intervals."""
 
 
 async def all_at_once(put, frames):
@@ -28,7 +33,7 @@ async def by_its_clock(put, frames):
             await asyncio.sleep(0)
 
 
-async def send(client, scan, file, frames, manner):
+async def send(client, scan, file, frames, manner, settings=SETTINGS):
     """It goes on after a refusal, and gives their codes."""
     codes = set()
 
@@ -38,15 +43,15 @@ async def send(client, scan, file, frames, manner):
         except Problem as problem:
             codes.add(problem.code)
 
-    await client.open(scan, SETTINGS)
+    await client.open(scan, settings)
     await manner(put, frames)
     return codes
 
 
 @contextlib.asynccontextmanager
-async def begun(cluster_file, frames):
+async def begun(cluster_file, frames, settings=SETTINGS):
     async with AsyncClient.from_file(cluster_file) as client:
-        await interrupted(client, scan := f"senders/{uuid.uuid4().hex}", frames)
+        await interrupted(client, scan := f"senders/{uuid.uuid4().hex}", frames, settings)
         try:
             yield client, scan
         finally:
@@ -101,3 +106,29 @@ async def test_a_sender_goes_on_once_it_has_sent_the_right_frame_for_a_refused_o
         for frame in FRAMES[79:81]:
             await client.put_frame(scan, *frame, read_frame(File(), *frame))
         assert await held(client, scan) == File().pixels(FRAMES[:81])
+
+
+async def ending(client, scan):
+    with contextlib.suppress(Problem):
+        await client.wait(scan, 60)
+    return (status := await client.status(scan)).state, status.final_slices
+
+
+async def test_a_retake_that_awaits_each_frame_and_fills_the_gaps_first_gives_no_slice(cluster_file):
+    async with begun(cluster_file, FRAMES[:80], SLOW) as (client, scan):
+        assert await send(client, scan, File(PROJECTIONS), FRAMES[::-1], one_by_one, SLOW) == {"conflict"}
+        assert await ending(client, scan) == ("failed", 0)
+        assert "two acquisitions" in (await client.status(scan)).warnings[0]
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_a_retake_over_plain_http_gives_no_slice(farm, step):
+    farm.open(scan := random_scan(angles=20, fps=SLOW.fps))
+    farm.send(scan, [slot for slot in scan.slots if slot[0] != "projections" or slot[1] < 10])
+    farm.ask("PUT", scan_path(scan.name), json=scan.settings)
+    for index in range(20)[::step]:
+        pixels = (scan.frames["projections"][index] + 1).tobytes()
+        reply = farm.ask("PUT", f"{scan_path(scan.name)}/projections/{index}", farm.ingest, data=pixels)
+        assert reply.status_code == (409 if index < 10 else 201)
+    farm.wait(scan, "failed")
+    assert farm.status(scan)["final_slices"] == 0

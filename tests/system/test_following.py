@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 import subprocess
 import sys
 
@@ -216,3 +217,25 @@ def test_a_file_whose_frames_contradict_its_angles_does_not_turn_final(run):
         run.until_saved(200)
     assert "--trust-angles" in run.said(1)
     assert (run.status()["state"], run.status()["final_slices"]) == ("cancelled", 0)
+
+
+def test_a_folder_that_goes_on_after_its_planned_end_does_not_turn_final(run):
+    run.start(writers.tiffs)
+    run.flags += ["--angle-range", 0, 165.6, "--planned", 24]
+    run.follow()
+    run.write(12)
+    run.until_saved(8)
+    run.write()
+    assert "is cancelled" in run.said(1) and run.status()["final_slices"] == 0
+
+
+def test_new_times_alone_do_not_stop_a_followed_folder(run):
+    run.start(writers.tiffs)
+    run.follow()
+    run.write(12)
+    run.until_saved(8)
+    run.write()
+    eventually(lambda: run.status()["saved_frames"] >= 30)
+    for path in run.path.iterdir():
+        os.utime(path, (0, path.stat().st_mtime - 1))
+    assert run.has_the_files_slices()

@@ -7,6 +7,7 @@ narrows that as more come. Frames wait until one answer is left.
 import bisect
 import dataclasses
 
+from slicefarm.bridges.pva.jumps import Jumps
 from slicefarm.bridges.pva.numbering import Numbering, Tick, id_step
 from slicefarm.bridges.pva.order import Arrival
 from slicefarm.bridges.pva.pace import Pace
@@ -26,6 +27,7 @@ class Acquisition:
         """Where it begins if the ids count nothing but scans. That is believed if it also ends where it then would."""
         self._has_jumped, self._step_s = False, 0.0
         self.pace, self._is_paced = Pace(), kind == "projections" and first.plan.is_triggered
+        self._jumps = Jumps(self._is_paced)
 
     @property
     def end(self) -> int:
@@ -41,12 +43,20 @@ class Acquisition:
         elapsed_s = self.last.stamp_s - self.first.stamp_s
         return (self.last.position - self.first.position) / elapsed_s if elapsed_s > 0 else None
 
+    @property
+    def doubted_from(self) -> int | None:
+        """The index after a pause that looks like an ignored trigger, in a scan that may have none."""
+        found = None if self._is_paced else self._jumps.found
+        return None if found is None or self.origin is None else found - self.origin
+
     def add(self, tick: Tick) -> None:
         self._has_jumped |= tick.restarted and tick is not self.first
         self._step_s, self.last = abs(tick.stamp_s - self.last.stamp_s), tick
         self.waiting.append(tick)
         if self._is_paced:
             self.pace.add(tick)
+        if self.kind == "projections":
+            self._jumps.add(tick)
         self._numbering.learn_from_id(self.first, tick, self.length)
         if self.origin is None and not self.must_be_whole:
             lost = self._numbering.lost_before(self.first, self.length)
@@ -68,7 +78,7 @@ class Acquisition:
             return None
         due = dataclasses.replace(last.marks, count=count + steps), steps, False
         is_due = (new.marks, id_step(last.frame.number, new.frame.number), new.reconnected) == due
-        is_in_pace = not self._is_paced or self.pace.would_prove(new.stamp_s, steps)
+        is_in_pace = not self._is_paced or (self._jumps.found is None and self.pace.would_prove(new.stamp_s, steps))
         return last.position + steps - self.origin if is_due and is_in_pace else None
 
     def proved(self) -> list[Tick]:
@@ -79,7 +89,8 @@ class Acquisition:
 
     def lagging(self) -> list[Tick]:
         """The frames after an ignored trigger. Each is returned once."""
-        count = self._in_pace() if self.pace.is_broken else len(self.waiting)
+        is_broken = self.pace.is_broken or self._jumps.found is not None
+        count = self._in_pace() if is_broken else len(self.waiting)
         lagging = self.waiting[count:]
         del self.waiting[count:]
         return lagging
@@ -92,6 +103,7 @@ class Acquisition:
     def finish(self) -> list[Tick]:
         """The last frames that are proved. Only the full length shows that a jump of the ids hid none."""
         self.pace.finish()
+        self._jumps.finish()
         if self.origin is None and (self.is_full or self._ends_as_due):
             self.origin = self.last.position + 1 - self.length
         if self.origin == self.first.position and self.is_full:
@@ -105,6 +117,8 @@ class Acquisition:
     def _in_pace(self) -> int:
         """How many of the waiting frames are known to be."""
         end = self.pace.unproved[0].position if self.pace.unproved else self.last.position + 1
+        if self._is_paced:
+            end = min([end, *self._jumps.suspects, *filter(None, [self._jumps.found])])
         return bisect.bisect_left(self.waiting, end, key=lambda tick: tick.position)
 
     def _give(self) -> list[Tick]:

@@ -40,6 +40,8 @@ class Tick(Shot):
     """tomoscan started or ended a scan since that one."""
     replanned: bool = False
     """The angles were edited since that one."""
+    uncounted: int = 0
+    """Ids between the end of that one's acquisition and the frame that this one's counter begins with."""
 
 
 class Numbering:
@@ -130,7 +132,19 @@ class Numbering:
             starts=starts or (has_paused and not is_surely_next),
             opens_run=(has_started and not is_surely_next) or (has_ended and not is_next),
             replanned=plan.rotation != last.plan.rotation,
+            uncounted=self._uncounted(last, shot) if starts and not shot.reconnected else 0,
         )
+
+    def _uncounted(self, last: Tick, shot: Shot) -> int:
+        count, first_count = shot.marks.count, self._first_count
+        if count is None or first_count is None:
+            return 0
+        if self._first_id is not None:
+            return max(shot.frame.number - self._first_id - (count - first_count), 0)
+        was_last = last.marks.role == "scan" and last.marks.length == (last.marks.count or 0) + 1 - first_count
+        if not was_last or shot.plan.takes_extra_frames or last.marks.kind not in shot.plan.before:
+            return 0
+        return max(id_step(last.frame.number, shot.frame.number) - 1 - (count - first_count), 0)
 
 
 def id_step(before: int, after: int) -> int:

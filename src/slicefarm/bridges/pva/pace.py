@@ -10,14 +10,14 @@ import math
 import statistics
 from collections import deque
 from collections.abc import Sequence
-from itertools import pairwise, takewhile
+from itertools import accumulate, pairwise, takewhile
 
 from slicefarm.bridges.pva.numbering import Tick
 
 _LAG = 0.8
 """In periods. tomoscan's class for 32-ID-C found frames up to 0.76 late, and ignored triggers from 0.94 on."""
 _CAUGHT_UP = 0.4
-_JITTER = 0.2
+_UNEVEN, _JITTER = 0.15, 0.2
 _ROUNDED_S = 0.001
 """Stamps may be rounded to this, and then show no jitter although their period is a little off."""
 _GAIN = 0.02
@@ -26,6 +26,8 @@ _SPURT = 0.5
 """In periods. No drift of the stage makes eight frames gain so much on the eight before them."""
 _INTERVALS, _MOST_INTERVALS = 8, 64
 """How many show the period."""
+_EXACT, _SETTLED = 0.06, 16
+"""In periods, and in frames."""
 _STEEPEST = 1.6
 """Next to its standstill, a stage makes one interval 1.45 times as long as its neighbour."""
 _SLOW, _CRAWLING = 1.1, 1.4
@@ -39,6 +41,12 @@ class Pace:
         self.is_broken = False
         self._proved = deque[Tick](maxlen=3)
         self._intervals_s = deque[float](maxlen=_MOST_INTERVALS)
+
+    @property
+    def is_uneven(self) -> bool:
+        """So much that an ignored trigger may have gone unnoticed."""
+        period_s = statistics.median_low(self._intervals_s or [0])
+        return period_s > 0 and self._jitter(period_s) >= _UNEVEN
 
     def add(self, tick: Tick) -> None:
         if not self._proved:
@@ -80,7 +88,8 @@ class Pace:
     def _judge(self, tick: Tick, is_counted: bool = False) -> None:
         self.unproved.append(tick)
         period_s = statistics.median_low(self._intervals_s)
-        if period_s <= 0 or not (self._lags(period_s) or self._has_only_drifted(period_s)):
+        has_settled = period_s > 0 and self._count_back_on_the_beat() == _SETTLED
+        if period_s <= 0 or has_settled or not (self._lags(period_s) or self._has_only_drifted(period_s)):
             if len(self.unproved) == 1 and not is_counted:  # Frames that catch up say nothing of the period.
                 self._intervals_s.extend(_intervals_s([self._proved[-1], tick]))
             self._proved.extend(self.unproved)
@@ -98,7 +107,7 @@ class Pace:
             elif len(self.unproved) > _MOST_INTERVALS:
                 (mean_s,) = _intervals_s([self.unproved[-1 - _MOST_INTERVALS], tick])
                 is_catching_up = mean_s <= (1 - _GAIN) * period_s and not self._has_only_drifted(period_s)
-                self.is_broken = not is_catching_up and not self._excuse()
+                self.is_broken = not (is_catching_up or self._count_back_on_the_beat() or self._excuse())
 
     def _has_only_drifted(self, period_s: float) -> bool:
         """Whether the beat went smoothly on after a jump, so that whatever the frames have gained is the stage's.
@@ -115,6 +124,16 @@ class Pace:
         beats = before + [each / period_s for each in _intervals_s(ticks) if each < _STEEPEST * period_s]
         windows = ((beats[:at][-_INTERVALS:], beats[at:][:_INTERVALS]) for at in range(len(before), len(beats)))
         return all(len(new) * statistics.fmean(old) - sum(new) < _SPURT for old, new in windows)
+
+    def _count_back_on_the_beat(self) -> int:
+        """Of the latest frames, if it was exact. No drift gains just a period, and then stops."""
+        if len(self.unproved) < _SETTLED or len(self._intervals_s) < 2 * _SETTLED:
+            return 0
+        period_s = statistics.fmean(self._intervals_s)
+        if max(map(abs, accumulate(each / period_s - 1 for each in self._intervals_s))) > _EXACT:
+            return 0
+        lags = (_lag(self._proved[-1], tick, period_s) for tick in reversed(self.unproved[-_SETTLED:]))
+        return sum(takewhile(bool, (abs(lag) < _EXACT for lag in lags)))
 
     def _excuse(self) -> bool:
         """Proves the frames that lag, if no ignored trigger explains how they do."""

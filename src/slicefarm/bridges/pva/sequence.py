@@ -23,10 +23,19 @@ from slicefarm.model.scan import MAX_ANGLES, FrameKind
 _ADD_COUNTER = "Add NumImagesCounter to the camera's attributes file"
 _TOO_LATE = "they came long after later frames. Set SortMode to Sorted in the camera's plugins"
 _LAGGING = "their time stamps show that the camera ignored a trigger, so their angles are not certain"
+_MAY_LAG = (
+    "The time stamps are whole periods late from projection {} on. If this is a fly scan, the camera ignored a "
+    "trigger, and those projections have wrong angles. Then re-run it with --angles."
+)
+_MAY_BE_TURNED = (
+    "The uniqueId skips {} before the first projection, and NumImagesCounter does not. If the driver discarded "
+    "projections there, the slices are turned by as many steps."
+)
 
 
 @dataclass
 class _Scan:
+    name: str
     plan: Plan
     slots: dict[FrameKind, int]
     """The first slot of each kind that is still due, in the order taken."""
@@ -282,6 +291,10 @@ class Sequencer:
             if following.marks.kind in order[order.index(kind) + 1 :]:
                 doubt = "they could end one scan or begin the next. Give --tomoscan"
         self._place(acquisition, [] if doubt else acquisition.finish())
+        if self._scan and (index := acquisition.doubted_from) is not None:
+            self._assembly.remark(f"{self._scan.name}: {_MAY_LAG.format(index)}", is_loss=True)
+        if self._scan and acquisition.pace.is_uneven:
+            self._assembly.remark(f"{self._scan.name}: The time stamps are too uneven to rule out an ignored trigger.")
         self._leftovers.set_aside(acquisition.lagging(), _LAGGING)
         advice = f". {_ADD_COUNTER}" if acquisition.first.marks.count is None else ""
         self._set_aside(acquisition.waiting, doubt or f"nothing proves which {kind} they are{advice}")
@@ -332,10 +345,13 @@ class Sequencer:
             self._assembly.lose_track()
         self._assembly.begin(f"{first.when}-{number}", source, first.frame.shape, geometry, lead)
         self._assembly.scans[-1].notes += plan.notes
+        if first.uncounted:
+            self._assembly.scans[-1].notes.append(note := _MAY_BE_TURNED.format(first.uncounted))
+            self._assembly.remark(f"{self._assembly.scans[-1].name}: {note}")
         self._has_scan = True
         self._unseen_runs.discard(plan.run)
         closing = {kind: self._assembly.expect(kind, count) for kind, count in plan.after.items()}
-        return _Scan(plan, {"projections": 0, **closing}, projections.end)
+        return _Scan(self._assembly.scans[-1].name, plan, {"projections": 0, **closing}, projections.end)
 
     def _is_series(self, plan: Plan) -> bool:
         """Interlaced turns make one volume."""

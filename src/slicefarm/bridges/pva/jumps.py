@@ -1,0 +1,97 @@
+"""Finding a lasting jump of whole periods among time stamps that keep no exact beat. Pure.
+
+`Pace` measures each frame against the last few. Scattered stamps and a stage's ripple can hide an ignored trigger from
+that. So at each long interval, a smooth curve with one step is fitted to the frames on both sides of it.
+"""
+
+import itertools
+import statistics
+from collections import deque
+
+import numpy as np
+from numpy.typing import NDArray
+
+from slicefarm.bridges.pva.numbering import Tick
+
+_Times = NDArray[np.float64]
+"""Two rows: positions, and by how many periods each frame is behind an even beat."""
+
+_SIDES = 8, 16, 32
+"""The frames on each side of a step. Few follow a quick ripple, and many average the scatter out."""
+_HISTORY = 64
+_LEAST_AFTER = 4
+"""Fewer frames do not tell a step from a stage that brakes."""
+_LONG, _SHORT = 1.4, 0.3
+"""In periods. No stage makes an interval as short as the second, but an IOC that catches up does."""
+_EXACT, _LOCKED, _SMOOTH = 0.03, 0.2, 0.15
+"""In periods, RMS: of stamps about an even beat that they keep exactly, or at all, and of intervals that swing."""
+_MOST_ERROR = 0.2
+_MOST_UNTRIGGERED = 3
+"""In periods. A longer jump is taken for a pause, if nothing says that the scan flies."""
+
+
+class Jumps:
+    def __init__(self, is_triggered: bool) -> None:
+        self._is_triggered = is_triggered
+        self._ticks = deque[tuple[int, float]](maxlen=_HISTORY + _SIDES[-1])
+        self._period_s, self._count = 0.0, 0
+        self.suspects = deque[int]()
+        """The positions after long intervals, until enough frames have followed."""
+        self.found: int | None = None
+        """The position after the first jump."""
+
+    def add(self, tick: Tick) -> None:
+        if self.found is not None:
+            return
+        self._ticks.append((tick.position, tick.stamp_s))
+        self._count += 1
+        if self._period_s > 0:
+            before, before_s = self._ticks[-2]
+            late = (tick.stamp_s - before_s) / self._period_s - (tick.position - before)
+            if late > _LONG - 1 and self._is_telling(self._times()[:, :-1]):
+                self.suspects.append(tick.position)
+            elif late < _SHORT - 1:
+                self.suspects.clear()
+        if self._count % _SIDES[1] == 0:
+            pairs = itertools.pairwise(self._ticks)
+            self._period_s = statistics.median((b_s - a_s) / (b - a) for (a, a_s), (b, b_s) in pairs)
+        while self.suspects and len(self._ticks) > _SIDES[-1] and self.suspects[0] <= self._ticks[-_SIDES[-1]][0]:
+            self._judge()
+
+    def finish(self) -> None:
+        while self.suspects:
+            self._judge()
+
+    def _times(self) -> _Times:
+        positions, stamps_s = np.array(self._ticks).T
+        return np.array([positions, (stamps_s - stamps_s[0]) / self._period_s - (positions - positions[0])])
+
+    def _is_telling(self, earlier: _Times) -> bool:
+        """A scan that stops for each angle wanders off any beat. An exact beat of triggers is left to `Pace`."""
+        positions, lags = earlier[:, -_HISTORY:]
+        positions = positions - positions[-1]
+        off = np.std(lags - np.polyval(np.polyfit(positions, lags, 1), positions))
+        if not self._is_triggered:
+            return bool(off < _EXACT)
+        return bool(off > _EXACT and (off < _LOCKED or np.std(np.diff(lags)) < _SMOOTH))
+
+    def _judge(self) -> None:
+        position, times = self.suspects.popleft(), self._times()
+        if (times[0] >= position).sum() < _LEAST_AFTER:
+            return
+        error, step = min(_fit(times, position, side) for side in _SIDES)
+        slack, most = (3 * error + 0.1, np.inf) if self._is_triggered else (2 * _EXACT, _MOST_UNTRIGGERED)
+        if error < _MOST_ERROR and 1 <= round(step) <= most and abs(step - round(step)) < slack and step > 5 * error:
+            self.found = position
+            self.suspects.clear()
+
+
+def _fit(times: _Times, position: int, side: int) -> tuple[float, float]:
+    """The step's standard error, and the step, in the periods of its time."""
+    at = int(np.searchsorted(times[0], position))
+    positions, lags = times[:, max(at - side, 0) : at + side]
+    since = positions - position
+    terms = np.array([since >= 0, since, since**0, since**2]).T
+    fitted = (inverse := np.linalg.pinv(terms)) @ lags
+    scatter = np.sqrt(np.sum((lags - terms @ fitted) ** 2) / (len(lags) - len(fitted)))
+    return float(scatter * np.linalg.norm(inverse[0])), float(fitted[0] / max(1 + fitted[1], _SHORT))

@@ -1,6 +1,7 @@
 """A series in the queue. It keeps its own flats, darks and centre, and a tally of its segments."""
 
 import itertools
+import math
 from collections import deque
 from collections.abc import Collection, Mapping
 from typing import Self
@@ -80,8 +81,8 @@ class Series(Queued):
         self.unfed = 0.0
         """The frames that have come since its volumes were last given any between two ticks."""
         self.has_ended_segments = False
-        self.was_cold = False
-        """At the last tick."""
+        self.was_cold, self.volumes_saved = False, math.inf
+        """At the last tick. The second counts a re-run's volumes that its source has the projections for."""
         for place, record in records.items():
             self.remember(place, record)
 
@@ -114,15 +115,6 @@ class Series(Queued):
             1 in segment.lacking if tally.is_whole(number) else len(segment.records) < tally.partial[number].records
         )
         return has_less or not segment.header.ended
-
-    def missing_from(self, volume: Volume) -> dict[FrameKind, list[int]]:
-        """Its projections have their numbers in the series."""
-        if self.does_without:
-            return {}
-        gaps = (self.source or self).course.projections.gaps(volume.projections)
-        missing = (self.lender or self.source or self).missing_frames()
-        missing["projections"] = [*itertools.chain(*gaps)]
-        return {kind: some for kind, some in missing.items() if some}
 
     @property
     def is_wound_up(self) -> bool:

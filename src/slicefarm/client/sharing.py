@@ -8,12 +8,14 @@ those that would do harm, and adds nothing once one is refused.
 import asyncio
 import math
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 
 from slicefarm.model.errors import Problem
+from slicefarm.model.joining import FIRST_HEADER, hold_s
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
 
-_LEAST_HOLD_S, _MOST_HOLD_S, _HELD_INTERVALS = 1.0, 10.0, 3
+_Send = Callable[[Mapping[str, str]], Awaitable[None]]
+"""It takes further headers."""
 _WORD_BITS = 1024
 
 
@@ -31,11 +33,11 @@ class Sender:
         self._untried, self._trying = set(FRAME_KINDS if saved else ()), asyncio.Lock()
         self._harmless = settings.frames - saved - 1 if 0 < saved < settings.frames else math.inf
         """So many more frames cannot complete the scan."""
-        self._hold_s = min(max(_LEAST_HOLD_S, _HELD_INTERVALS / settings.fps), _MOST_HOLD_S)
+        self._hold_s = hold_s(settings)
         self._ahead = set[asyncio.Event]()
         """The calls that a held frame waits for."""
 
-    async def put(self, kind: FrameKind, index: int, send: Callable[[], Awaitable[None]]) -> None:
+    async def put(self, kind: FrameKind, index: int, send: _Send) -> None:
         """A frame that could complete what another sender began is held, in case a later call meets that one's."""
         if self._harmless == math.inf:
             return await self._send_in_turn(kind, index, send)
@@ -63,23 +65,23 @@ class Sender:
         except Problem:
             return False  # The store gives its own answer, and may take a frame whose copies are lost.
 
-    async def _send_in_turn(self, kind: FrameKind, index: int, send: Callable[[], Awaitable[None]]) -> None:
+    async def _send_in_turn(self, kind: FrameKind, index: int, send: _Send) -> None:
         """The first of each kind goes alone. A scan that is taken again is usually refused there, and adds nothing."""
         if kind in self._untried:
             async with self._trying:
                 if kind in self._untried:
                     try:
-                        return await self._send(kind, index, send)
+                        return await self._send(kind, index, send, {FIRST_HEADER: "1"})
                     finally:
                         self._untried.remove(kind)
         return await self._send(kind, index, send)
 
-    async def _send(self, kind: FrameKind, index: int, send: Callable[[], Awaitable[None]]) -> None:
+    async def _send(self, kind: FrameKind, index: int, send: _Send, headers: Mapping[str, str] = {}) -> None:
         if self._disputed and (kind, index) not in self._disputed:
             why = f"{self._scan!r} holds another acquisition: its {slot(*min(self._disputed))} is not this sender's."
             raise Problem(409, "conflict", f"{why} Send this one under a new name.")
         try:
-            await send()
+            await send(headers)
         except Problem as problem:
             if problem.code == "conflict":
                 word, bit = divmod(int(index), _WORD_BITS)

@@ -48,7 +48,7 @@ async def hear_results(term: Term, results: list[Result]) -> list[int]:
         if scan := farm.catalog.computed(batch[0].scan_id):
             if not scan.header.ended:
                 await term.look_for_frames(scan)  # The worker may have heard of frames from an earlier leader.
-            if farm.publishing.must_put_off(scan, *batch):
+            if farm.joins.holds_back(scan) or farm.publishing.must_put_off(scan, *batch):
                 put_off += places
                 continue
             with farm.containing(scan):

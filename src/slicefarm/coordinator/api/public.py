@@ -81,6 +81,8 @@ async def put_scan(term: Term, request: web.Request) -> web.Response:
         raise _name_taken(name)
     elif not dry_run:  # A sender that joins must learn how many frames there are.
         await term.look_for_frames(scan)
+        term.read_clock()
+        farm.joins.sender_joined(scan)
     entry = farm.catalog.entry(name)
     accepted = farm.placing.ingest(farm.catalog.in_memory(entry.header.id) if entry else None)
     return json_response(replace(accepted, expected_tail_s=tail_s), 201 if new else 200)

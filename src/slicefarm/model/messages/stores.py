@@ -23,6 +23,14 @@ class SavedFrames(msgspec.Struct, frozen=True, array_like=True):
     """When they were saved, if this store has just written them."""
 
 
+class Conflict(msgspec.Struct, frozen=True, array_like=True):
+    """A projection was refused, since its slot has another."""
+
+    scan_id: str
+    slot: str
+    at: Moment
+
+
 class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     boot: str
@@ -58,6 +66,7 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     """A sample of what it has just saved: the scan's id, whether they are slices, how many, and their bytes."""
     rates: Rates | None = None
     saved: list[SavedFrames] = []
+    conflicts: list[Conflict] = []
     sent_at: Moment = {}
     takes_writes: bool = True
     """Its disk's latest write has neither failed nor hung."""

@@ -16,6 +16,7 @@ from slicefarm.blobs.manifests import ManifestReader
 from slicefarm.blobs.sending import Frame
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
+from slicefarm.model.joining import FIRST_HEADER
 from slicefarm.model.measured import ANGLES_HEADER, angles_in
 from slicefarm.model.old_formats import (
     decode_header,
@@ -66,6 +67,8 @@ class Ingest:
         self._packers, self._tally = packers, tally
         self._scans: OrderedDict[str, _Scan] = OrderedDict()
         self._meetings: dict[str, asyncio.Task[_Scan | Problem]] = {}
+        self.on_conflict: Callable[[str, str], object] = lambda scan_id, slot: None
+        """For a projection of what may be a second acquisition."""
 
     def routes(self) -> list[web.RouteDef]:
         return [route("PUT", SCAN_PATH + "/{kind}/{index}", self._put_frames)]
@@ -146,6 +149,10 @@ class Ingest:
         records, phase = (saved.records, "active") if saved.scan_is_open else await self._records(name, slots)
         if phase not in ("active", "stalled"):
             self._forget(name)
+
+        for slot, digest in zip(slots, digests, strict=True) if kind == "projections" else ():
+            if slot in records and records[slot].digest != digest and FIRST_HEADER not in request.headers:
+                self.on_conflict(header.id, slot)
 
         def verdict(slot: str, digest: str, angle_deg: float | None) -> tuple[int, Any]:
             try:

@@ -129,6 +129,7 @@ showed, its cause, its fix and its test.
 - [files-as-series](files-as-series.md): Fitting a long or four-dimensional file to even steps.
 - [stacks](stacks.md): When two scans' overlaps match.
 - [reading-files](reading-files.md): Reading awkward files, and letting the frames choose among readings.
+- [connector-leads](connector-leads.md): Leads on the connectors.
 - [spool-drafts](spool-drafts.md): Letting a bridge's frames outlast a kill.
 - [bridges](bridges.md): Giving a streamed frame its place, and holding it.
 - [marked-frames](marked-frames.md): Why neither timing nor brightness decides what a streamed frame is.

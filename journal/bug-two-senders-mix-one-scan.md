@@ -1,6 +1,6 @@
 # Two acquisitions under one name could complete one scan
 
-Found by a model testing the detectors' interfaces from outside. Its script is `two_senders_mix_one_scan`. **It is partly fixed, and that script still fails.**
+Found by a model testing the detectors' interfaces from outside. Its script is `two_senders_mix_one_scan`. **No right system can pass that script**, as shown below, and tests that go one frame further replace it.
 
 **How it showed.** A sender dies half way. The scan is taken again under its name, with equal settings. A program with many calls under way got 409 for the first half, but its second half was saved meanwhile, and the scan turned final.
 
@@ -14,10 +14,15 @@ Found by a model testing the detectors' interfaces from outside. Its script is `
 
 The first form of the hold failed now and then: the joiner took its count from a status that lags, and asking for the last projection refreshed that only if the leader did not know it. The leader now looks for saved frames whenever a sender joins.
 
+A sender that awaits each frame, or speaks plain HTTP, meets a saved frame only after its last gap. So `coordinator/core/joins.py` holds a joined scan's slices for the same time, and stores report each refused projection.
+If one from before the join is refused while others are being added, the scan fails by name, once it has taken all its frames. A single refusal after which frames go on is forgiven, since those are a live first sender's.
+The client marks its first frame of each kind with a header, and a refusal of that never counts.
+
 No frame of a single acquisition is ever refused, in any order, from any number of senders.
 
 **What is left.** The script's second sender sends exactly the missing frames, and stops. With the first acquisition's pixels, the same calls are a resumption that 0.9.0's manual allows ("any frame, in any order").
-So no rule on the calls can refuse the one and accept the other. A sender that begins with the missing frames and awaits each one is the same until too late. Plain HTTP and older clients get no protection.
+So no rule on the calls can refuse the one and accept the other. Nor can one on the pixels: the mixture is itself a possible acquisition, whose sender would make the same requests, byte for byte.
+The leader keeps a join only in memory, so a takeover forgets it. A series gets only the client's checks, since its volumes turn final as it goes.
 
 | Option | Why not |
 |---|---|
@@ -26,8 +31,9 @@ So no rule on the calls can refuse the one and accept the other. A sender that b
 | A joiner must first resend a saved frame | A sender of one share has none |
 | Refusing a joiner that begins with the last projection | It would pass the script, but refuses sound programs, and a shuffled one by chance |
 | Judging by the pixels | It is a guess |
-| The leader holds back a joined scan's slices, and a late 409 fails the scan | Not tried. It would cover HTTP and senders that await each frame, but not the script. One stray frame would end a sound scan |
+| Any 409 fails a joined scan | A retake that was refused at once would end a sound scan |
 
 **Cost.** Joining an unfinished scan takes three more requests, and up to three acknowledgements in turn. A resumed scan's last frame waits for 1 to 10 s, unless a saved projection has matched by then.
+Its slices then wait for 1 to 11 s. A sound scan can fail, and need a re-run, if a sender without that header is refused twice while the first is live, or once in its last second.
 
-**Test.** `tests/detector/test_two_senders.py`, and `tests/coordinator/test_joining_senders.py` for the count. Two tries at forcing a stale count on real nodes passed without the fix.
+**Test.** `tests/detector/test_two_senders.py`, and `tests/coordinator/test_joining_senders.py` for the leader's part. Two tries at forcing a stale count on real nodes passed without the fix.

@@ -17,4 +17,4 @@ Models that tested the bridges, `--follow` and `watch` of 0.9.0 from outside lef
 | `--follow` watches only a master file, and a growing log keeps it waiting | [Fixed](bug-running-scan-taken-for-finished.md). `test_only_the_scans_own_files_show_that_its_writer_is_alive` shows both |
 | The last TIFF's time changes after it was read | No longer possible, since the final check asks the cluster for nothing. `test_new_times_alone_do_not_stop_a_followed_folder` shows it |
 | Frames are written again in an SWMR file | [Fixed](bug-two-acquisitions-in-one-file.md). The random writers' "mended frame" shows it |
-| `--heights-mm` refuses scans with air above and below | [Fixed](bug-stack-trusts-empty-overlaps.md) by reading: air that meets air no longer counts as a match. It was not run |
+| `--heights-mm` refuses scans with air above and below | [Fixed](bug-stack-trusts-empty-overlaps.md). `test_only_an_overlap_that_changes_with_height_shows_the_direction` shows it |

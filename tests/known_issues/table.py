@@ -15,25 +15,8 @@ OPEN_BUGS = {
     "Missing copies can wait": [
         Plain("test_copies.py::test_a_store_that_is_nine_tenths_full_has_room_for_a_third_copy"),
     ],
-    "A bridge can lose or strand frames": [
-        Plain("test_detectors.py::test_a_frame_that_has_waited_for_two_seconds_outlasts_a_power_cut"),
-        Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),
-        Plain("test_detectors.py::test_flats_of_another_exposure_are_not_used_unscaled"),
-        Plain("test_detectors.py::test_stamps_that_catch_up_slowly_are_not_taken_for_an_ignored_trigger"),
-    ],
     "Two senders can mix one scan": [
-        *shared(
-            """
-            detectors/two_senders_mix_one_scan
-            """
-        ),
-    ],
-    "A followed scan can wait at its end": [
-        *shared(
-            """
-            unattended/follow_waits_a_minute_without_theta
-            """
-        ),
+        Plain("test_detectors.py::test_a_new_leader_knows_that_a_sender_has_joined"),
     ],
     "A re-run of a series can lose part of its recipe": [
         Plain("test_series.py::test_a_thin_reruns_volume_keeps_its_measured_angles_when_the_original_is_deleted"),

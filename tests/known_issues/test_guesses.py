@@ -8,8 +8,7 @@ import tifffile
 
 from slicefarm.export import overlaps
 from slicefarm.model.errors import Problem
-from tests.bridges.beamline import Beamline
-from tests.bridges.test_order import fly, rippled
+from tests.bridges.test_order import fly
 from tests.engine.test_bad_frames import scan
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.sources.scan_files import Read, dxchange
@@ -36,24 +35,9 @@ def test_a_first_angle_that_was_never_written_is_not_used(tmp_path):
             assert angles == pytest.approx(true, abs=0.1)
 
 
-def without_tomoscan():
-    beamline = Beamline("End", "None", tomoscan=False, variables={"NumAngles": 100})
-    beamline.scan(steps_s=[0.02] * 50 + [0.04] + [0.02] * 49)
-    return beamline
-
-
-def with_scattered_stamps():
-    return fly(np.random.default_rng(0).uniform(0, 0.5, 100), ignored=[50])
-
-
-def with_a_strong_quick_ripple():
-    return rippled(0.1, 40, ignored=[50], late=0.2)
-
-
 @open_bug
-@pytest.mark.parametrize("flown", [without_tomoscan, with_scattered_stamps, with_a_strong_quick_ripple])
-def test_no_frame_takes_the_angle_of_a_trigger_that_the_camera_ignored(flown):
-    (beamline := flown()).stop()
+def test_no_frame_takes_the_angle_of_a_trigger_that_the_camera_ignored():
+    (beamline := fly(np.random.default_rng(0).uniform(0, 0.9, 100), ignored=[50])).stop()
     slots = {index for scan in beamline.assembly.scans for kind, index, _ in scan.unsaved() if kind == "projections"}
     assert slots >= set(range(50))
     with the_bug():

@@ -53,7 +53,9 @@ class Uploader:
     ) -> None:
         """`choices` are those of this start, which is for `group`, or only delivers."""
         self._client, self._choices, self._spool, self._report, self._changed = client, choices, spool, report, changed
-        self._group, self._scans = group, spool.state.assembly.scans
+        self._scans, lending = spool.state.assembly.scans, {name.partition("/")[0] for name in choices.named_lenders}
+        self._groups = {group} if group else lending & {scan.group for scan in self._scans}
+        """Those that the choices are for, if not all."""
         # Scans are known here by their identity, since their names can change.
         self._refused: set[int] = set()
         """They stay in the spool, for a start with other choices."""
@@ -143,8 +145,7 @@ class Uploader:
         if id(scan) not in self._checked:
             await self._leave_out_damaged(scan)
             self._checked.add(id(scan))
-        groups = {self._group} if self._group else {name.partition("/")[0] for name in self._choices.named_lenders}
-        later = self._choices if groups <= {scan.group} else Choices(recipe={})
+        later = self._choices if not self._groups or scan.group in self._groups else Choices(recipe={})
         if scan.chosen:
             own = Choices(**scan.chosen)
         else:

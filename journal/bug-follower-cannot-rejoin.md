@@ -11,4 +11,4 @@ It does the same if the path is gone, which settles the lead of a folder that is
 
 **Cost.** Up to three more requests at a restart. A scan whose network disk is away for longer than `--quiet-s` is sent again under a new name.
 
-**Tests.** The last two of `tests/system/test_watching.py`, and `test_a_wide_scan_is_still_its_files_once_its_centre_is_found`.
+**Tests.** `test_a_scan_that_is_begun_is_carried_on_with_its_own_settings`, the one after it, and `test_a_wide_scan_is_still_its_files_once_its_centre_is_found`.

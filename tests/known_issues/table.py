@@ -3,7 +3,7 @@
 The names of plain tests say what should hold, and does not.
 """
 
-from tests.known_issues.rows import Plain, shared
+from tests.known_issues.rows import Plain
 
 OPEN_BUGS = {
     "A rebuild can leave out a retaken frame": [

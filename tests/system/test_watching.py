@@ -265,3 +265,19 @@ def test_a_folder_that_is_renamed_while_it_is_followed_leaves_no_stalled_scan(wa
             list(writer)
             draft.rename(watch.folder / "r")
             eventually(lambda: watch.scans() == {"r.tmp": "cancelled", "r": "complete"})
+
+
+def test_another_spelling_of_the_folder_sends_no_old_scan_again(watch, tmp_path):
+    watch.write("rock.h5", 1)
+    tifffile.imwrite(flats := tmp_path / "white.tif", writers.FRAMES["flats"] + np.uint16(5), photometric="minisblack")
+    assert watch.once("--flats", flats).returncode == 0
+    watch.flags[1] = watch.folder / ".." / watch.folder.name
+    assert watch.once().returncode == 0 and watch.scans() == {"rock": "complete"}
+
+
+def test_a_deleted_scan_stays_so_beside_its_namesake(watch):
+    for seed, name in enumerate(["rock.h5", "rock.hdf"]):
+        watch.write(name, seed)
+        assert watch.once().returncode == 0
+    watch.farm.ask("DELETE", scan_path(f"{watch.group}/rock"))
+    assert "rock was deleted" in watch.once().stdout and "rock~3" not in watch.scans()

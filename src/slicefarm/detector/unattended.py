@@ -56,8 +56,10 @@ class _Sent(NamedTuple):
     @classmethod
     def of(cls, path: Path, choices: Choices, stamps: Stamps) -> "_Sent":
         flags = replace(choices, reused=frozenset()), sorted(choices.reused)
-        writes = sorted((name, it.of_writes) for name, it in stamps.items() if it and Path(name).is_relative_to(path))
-        parts = flags, sorted(stamps.items()), writes
+        own = {name: str(Path(name).relative_to(path)) for name in stamps if Path(name).is_relative_to(path)}
+        writes = sorted((own[name], it.of_writes) for name, it in stamps.items() if it and name in own)
+        every = {own.get(name) or os.path.realpath(name): it for name, it in stamps.items()}
+        parts = flags, sorted(every.items()), writes
         return cls(*(digest_of(repr(part).encode(errors="replace")) for part in parts))
 
     @classmethod
@@ -111,8 +113,11 @@ class Unattended:
             async for scan, state in self._names():
                 if state == _FREE and deleted:
                     return deleted
-                if deleted := scan if state == _DELETED else None:
+                if state == _DELETED:
+                    deleted = scan
                     continue
+                if deleted and Path(await self._source_file(scan)).name in ("", self._growing.path.name):
+                    deleted = None  # This file has had a later scan.
                 for other in earlier if state == _FREE else ():
                     if ("projections", 0) in (new := await self._new_beginning(guard, other)) and len(new) > 1:
                         raise half_retaken(self._growing.path, f"it begins with new frames, but ends as {other} does")
@@ -230,10 +235,14 @@ class Unattended:
 
     async def _give_up(self, source: FileScan, scan: str) -> None:
         """Cancels an unfinished scan of this path. It can never be finished, and would keep its room."""
-        own, status = (source.settings.metadata or {}).get(SOURCE_FILE), await self._client.status(scan)
-        if own and status.metadata.get(SOURCE_FILE) == own and status.state in _UNFINISHED:
+        own, theirs = (source.settings.metadata or {}).get(SOURCE_FILE), await self._source_file(scan)
+        is_own = own and theirs and os.path.realpath(str(own)) == os.path.realpath(theirs)
+        if is_own and (await self._client.status(scan)).state in _UNFINISHED:
             await self._write_note(scan, _GIVEN_UP)
             await self._client.cancel(scan)
+
+    async def _source_file(self, scan: str) -> str:
+        return str((await self._client.status(scan)).metadata.get(SOURCE_FILE, ""))
 
     async def _note(self, scan: str) -> str:
         path = await self._note_path(scan)

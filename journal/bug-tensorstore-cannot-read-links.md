@@ -4,8 +4,6 @@
 
 **Cause.** A coordinator redirects each chunk to a store, and tensorstore 0.1.87 follows no redirect.
 
-**Fix.** For that `User-Agent`, the coordinator fetches the chunk and sends it on. A first try used the node's own connections, whose check of versions refuses a link's answer.
+**Not fixed.** The manual never named that reader, and now says that a reader must follow redirects.
 
-**Cost.** Those chunks pass through the coordinator that the link names, which is a standby if there is one.
-
-**Test.** `test_a_link_opens_in_tensorstore_which_follows_no_redirect` in `tests/viewing/test_cluster.py`.
+**An attempt that was undone.** For that `User-Agent`, the coordinator fetched each chunk and sent it on. tensorstore then read the right voxels. But that is a new feature, and it can send a whole volume through the leader.

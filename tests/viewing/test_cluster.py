@@ -12,7 +12,6 @@ import dask.array
 import numpy as np
 import psutil
 import pytest
-import tensorstore
 import zarr
 from msgspec.structs import replace
 from numcodecs import blosc
@@ -49,11 +48,6 @@ def test_a_link_opens_in_naparis_reader(farm, volume):
     url = link(farm, volume.name)
     ((levels, _, kind),) = napari_get_reader(url)(url)
     assert kind == "image" and len(levels) == 3 and np.array_equal(levels[0][50], volume.reference[50])
-
-
-def test_a_link_opens_in_tensorstore_which_follows_no_redirect(farm, volume):
-    array = tensorstore.open({"driver": "zarr", "kvstore": f"{link(farm, volume.name)}/0/"}, read=True).result()
-    assert np.array_equal(array.read().result(), volume.reference)
 
 
 def test_regions_are_cut_binned_and_made_grey_as_asked(farm, volume):

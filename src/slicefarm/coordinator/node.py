@@ -1,7 +1,6 @@
 """Runs a coordinator: it stands by, leads for a term, and stands by again. It listens all the while."""
 
 import asyncio
-import contextlib
 import functools
 import logging
 from pathlib import Path
@@ -42,10 +41,8 @@ from slicefarm.net.bodies import MAX_JSON_BYTES, Bodies
 from slicefarm.net.calls import handshake_of, node_session
 from slicefarm.net.following import keep_one_for_each, keep_up_with
 from slicefarm.net.loops import run_together, wait_until_set
-from slicefarm.net.pool import Pool
 from slicefarm.net.rpc import RPC_PATH, serve_rpc
 from slicefarm.net.server import ROLE, decode, health_route
-from slicefarm.net.tls import authorities
 from slicefarm.net.turns import Turns
 
 log = logging.getLogger(__name__)
@@ -69,9 +66,8 @@ async def _run(config: ClusterConfig, node: Node) -> None:
             await join(ledger, handshake, is_coordinator=True)
             await keep_stamped(Path(node.data_dir), handshake)
 
-        async with (
-            contextlib.aclosing(coordinator.as_reader),
-            serving_clients(config, node, ledger, routes, MAX_JSON_BYTES, coordinator.figures, handshake, note, inner),
+        async with serving_clients(
+            config, node, ledger, routes, MAX_JSON_BYTES, coordinator.figures, handshake, note, inner
         ):
             await run_together(
                 take_part(),
@@ -86,7 +82,7 @@ class _Coordinator:
     def __init__(self, config: ClusterConfig, name: str, session: aiohttp.ClientSession, ledger: Ledger) -> None:
         self._config, self._name, self._session, self._ledger = config, name, session, ledger
         self._engines = engine.fingerprints()
-        self._loader, self.as_reader = Loader(ledger), Pool(lambda _: "", authorities(config))
+        self._loader = Loader(ledger)
         self._standby = Standby(ledger, name, self._loader, node_named(config.coordinators, name).url)
         self.turns, self.forwarder = Turns(), Forwarder(config, session, self._standby)
         self._roll_caller = RollCaller(config, name, session, lambda: self._standby.heard_at, self._is_prepared)
@@ -100,7 +96,7 @@ class _Coordinator:
     def routes(self) -> list[web.RouteDef]:
         return [
             *(web.route(method, path, self._public(handler)) for method, path, handler in public.ROUTES),
-            *looking.Looking(self._config, self._public(looking.give_guide), self.as_reader).routes(),
+            *looking.Looking(self._config, self._public(looking.give_guide)).routes(),
             web.get(RPC_PATH, self._serve_node),
             web.get(STANDBY_PATH + RPC_PATH, functools.partial(serve_standby, self._config, self._name, self.turns)),
             self._roll_caller.route(),

@@ -41,7 +41,6 @@ from slicefarm.model.pyramid import Pyramid, is_chunk, never_empty
 from slicefarm.model.records import blob_name
 from slicefarm.model.scan import slot, volume_name
 from slicefarm.model.segments import outer_id
-from slicefarm.net.pool import Pool
 from slicefarm.net.server import (
     BODY,
     ROLE,
@@ -141,9 +140,9 @@ async def outlast_viewers(term: Term, name: str) -> None:
 
 
 class Looking:
-    def __init__(self, config: ClusterConfig, ask_leader: Handler, pool: Pool) -> None:
+    def __init__(self, config: ClusterConfig, ask_leader: Handler) -> None:
         """`ask_leader` has the leader answer a request with `give_guide`."""
-        self._key, self._ask_leader, self._pool = Credentials(config.secret).links, ask_leader, pool
+        self._key, self._ask_leader = Credentials(config.secret).links, ask_leader
         self._guides: dict[str, tuple[float, _Guide]] = {}
 
     def routes(self) -> list[web.RouteDef]:
@@ -180,18 +179,12 @@ class Looking:
         if request.method == "POST":
             return await self._link(request, guide)
         if key is not None:
-            response = self._zarr(guide, key, shared or Shared(name, guide.scan_id, None, None))
-            follows_none = "tensorstore" in request.headers.get("User-Agent", "")
-            return await self._followed(response) if follows_none and response.status == 307 else response
+            return self._zarr(guide, key, shared or Shared(name, guide.scan_id, None, None))
         box, grey = region_in(guide.shaped.shape, request.query, guide.shaped.is_sweep)
         if guide.shaped.volumes not in (None, 1):
             raise name_a_volume(name)
         name = volume_name(name, 0) if guide.shaped.volumes else guide.scan
         return self._redirect(guide, Look(name, guide.scan_id, grey, None, box, None))
-
-    async def _followed(self, redirect: web.Response) -> web.Response:
-        store, *path = redirect.headers["Location"].rpartition("/looks/")
-        return web.Response(body=bytes(await self._pool.request("GET", store, "".join(path))))
 
     async def _link(self, request: web.Request, guide: _Guide) -> web.Response:
         asked = await read_json(request, LinkRequest) if request.get(BODY) else LinkRequest()

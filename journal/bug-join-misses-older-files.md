@@ -15,7 +15,8 @@ files would stop working. Voiding whatever a store reports against the leader wo
 only while its digest differs from the leader's. If they differ in a rack, machine or zone, health warns with `racks_differ`. A store that gets no orders
 reads the members from the ledger.
 
-A member of the ledger moves as before, since its checks need a leader that has its old entry.
+The ledger's members were at first left out, since the leader checks that the old process is gone by calling its address. So under a leader with the new file, a member never rejoined.
+Their entries are now kept too, and such a leader asks whether any other member still hears it. `test_a_ledger_member_moves_although_the_leader_has_the_new_file_already` shows that.
 
 **Cost.** One more key in the ledger, and optional fields in a store's report and orders. Without a leader, each store reads the ledger every three seconds.
 

@@ -32,7 +32,7 @@ from slicefarm.coordinator.upkeep.clearing import keep_clearing
 from slicefarm.coordinator.upkeep.revocations import note_revoked
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import claim_folder
-from slicefarm.ledger.joining import join, keep_stamped
+from slicefarm.ledger.joining import join, keep_recorded, keep_stamped
 from slicefarm.model.config import ClusterConfig, Node, node_named
 from slicefarm.model.engines import version_at
 from slicefarm.model.errors import Problem, unavailable
@@ -63,7 +63,7 @@ async def _run(config: ClusterConfig, node: Node) -> None:
         handshake, note = handshake_of(session), functools.partial(note_revoked, Stores(session, config, "tier"))
 
         async def take_part() -> None:
-            await join(ledger, handshake, is_coordinator=True)
+            await join(ledger, handshake, Path(node.data_dir), is_coordinator=True)
             await keep_stamped(Path(node.data_dir), handshake)
 
         async with serving_clients(
@@ -149,6 +149,9 @@ class _Coordinator:
         def archiving() -> list[str]:
             return members.in_zone("tier") if self._config.archive_dir else []
 
+        def use_engine_of(version: int) -> None:
+            farm.staffing.engine = self._engines[version_at(version)]
+
         async def resign_if_gone() -> None:
             if not self._is_a_member():
                 await term.settle()
@@ -164,6 +167,7 @@ class _Coordinator:
                 term.keep_looking_at_stalled_scans(),
                 caretaker.run(),
                 keep_clearing(term),
+                keep_recorded(self._ledger, handshake_of(self._session), use_engine_of),
                 keep_one_for_each(members, members.keys, functools.partial(keep_calling_back, farm, stores)),
                 keep_one_for_each(members, archiving, functools.partial(keep_asking_for_archive, farm, stores)),
                 keep_up_with(members, resign_if_gone),

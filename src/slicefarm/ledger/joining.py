@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn
 
@@ -12,6 +13,7 @@ from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.formats import read_stamp, stamp_folder
 from slicefarm.model.config import ClusterConfig, LedgerNode
 from slicefarm.model.errors import Problem
+from slicefarm.model.records import LOSS_KEY
 from slicefarm.model.versions import KNOWN
 from slicefarm.net.calls import greet, node_session
 from slicefarm.net.complaints import Complaints
@@ -31,18 +33,18 @@ async def raise_version(ledger: Ledger, version: int) -> int:
     return _decoded(found)
 
 
-async def join(ledger: Ledger, handshake: Handshake, is_coordinator: bool) -> None:
+async def join(ledger: Ledger, handshake: Handshake, folder: Path, is_coordinator: bool) -> None:
     """Returns once the ledger has told a store or a coordinator the cluster version, or raises if it cannot work at it.
 
     The first coordinator gives a ledger that has no version its own newest, since no earlier release has used it.
+    One that has accepted a loss may be from before an upgrade was finalised, so the folder's stamp then counts too.
     """
     span = handshake.offer.span
     while True:
         with contextlib.suppress(Problem):  # The ledger's client logs what lasts.
-            if is_coordinator:
-                found: bytes | None = await _swap(ledger, None, span.newest)
-            else:
-                found = (await ledger.transact(read=[VERSION_KEY])).values.get(VERSION_KEY)
+            values = (await ledger.transact(read=[VERSION_KEY, LOSS_KEY])).values
+            if not (found := values.get(VERSION_KEY)) and is_coordinator:
+                found = await _swap(ledger, None, span.newest)
             break
         await asyncio.sleep(_AGAIN_S)
     if found is None:
@@ -52,6 +54,21 @@ async def join(ledger: Ledger, handshake: Handshake, is_coordinator: bool) -> No
         detail = f"The cluster has version {version}, and {handshake.offer.release} needs {span}. {remedy}."
         raise IncompatibleError(503, "unavailable", detail)
     handshake.learn(version)
+    if LOSS_KEY in values:
+        with contextlib.suppress(OSError):
+            handshake.learn(await asyncio.to_thread(read_stamp, folder))
+
+
+async def keep_recorded(ledger: Ledger, handshake: Handshake, on_version: Callable[[int], None]) -> NoReturn:
+    """For a leader, which may hear from another node of a version that the ledger has lost."""
+    while True:
+        on_version(handshake.version)
+        in_force = handshake.offer.in_force
+        with contextlib.suppress(Problem):  # The stamps still have it.
+            if in_force:
+                await raise_version(ledger, in_force)
+        while handshake.offer.in_force == in_force:
+            await handshake.raised.wait()
 
 
 async def keep_stamped(folder: Path, handshake: Handshake) -> NoReturn:

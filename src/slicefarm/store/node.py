@@ -164,7 +164,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
 
 
 async def _join(node: StoreNode, ledger: Ledger, stores: Stores) -> None:
-    await join(ledger, stores.handshake, is_coordinator=False)
+    await join(ledger, stores.handshake, Path(node.data_dir), is_coordinator=False)
     await keep_stamped(Path(node.data_dir), stores.handshake)
 
 

@@ -1,0 +1,22 @@
+# Leads on the leader, the limits and the commands
+
+Models that tested 0.9.0 from outside left these leads. Each fix has a test that was seen to fail without it.
+
+| Lead | Outcome | Test |
+|---|---|---|
+| An answer with no length passes for an empty one, and a chunked one is cut at 1 GiB | **Real.** The client returned no bytes, or too few, with no error. Both now raise, and the limit is 2 GiB | `tests/net/test_calls.py` |
+| One blob has 30 s to be written to the archive, or checked there | **Real**, by the code. It gets a second more for each 5 MB of its two copies. No slow bucket was tried | `tests/coordinator/test_archiver.py` |
+| Close centres of a sweep share a picture | **Real.** Their names now get more digits | `tests/export/test_pictures.py` |
+| A sweep near a half acquisition's edge offers centres that `rerun` refuses | **Real.** They are left out | The same |
+| A failed scan's centre is "to be searched for", and `export` advises a plain `rerun` | **Real.** It is "not known", and the cause comes first | `tests/export/test_managing.py` |
+| `--flats-from` with `--skip-flats` says that the scan has 0 flats | **Real.** It is still refused, but says to skip them in a re-run | The same |
+| Two examples fail on the manual's own scans | **Real.** Their numbers are changed | |
+| A large etcd ledger cannot be backed up | [Fixed](bug-large-ledger-cannot-be-backed-up.md) | |
+| Copying and verifying a large blob have fixed limits | [Fixed](bug-drains-that-never-end.md) | |
+| A read of the archive that timed out goes on decoding | Decoding has [left those threads](bug-archived-wide-slice.md), and keeps its lock to the end | |
+| `mark_archived` may meet values of over 6 MiB | The records of 100,000 measured projections and 16,384 slices take 3.7 MiB, and their angles under 1 more. Slices' flaws were not counted | |
+| `bslz4` frames with a changed bit in their first 16 bytes give other pixels | None of the 128 bits did, in frames of three sizes. The format has no checksum, so later bits can | |
+| `Fence.commit` repeats an invalid transaction for ever | So it would. Still no way to cause one is known | |
+| A stalled scan that lacks an opening flat or dark has an empty report | So it has, by the code. [The report needs them](../docs/report.md#when-it-is-made) | |
+
+Not tried: empty folders that archived scans leave in `blobs/`, and `up` with 200 queued re-runs.

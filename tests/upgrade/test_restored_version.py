@@ -1,0 +1,35 @@
+"""A restore does not undo `finalize`."""
+
+import asyncio
+import shutil
+
+import msgspec
+
+from slicefarm.ledger.client import open_ledger
+from slicefarm.ledger.joining import VERSION_KEY
+from slicefarm.model.config import Node, load_config
+from slicefarm.model.versions import KNOWN
+from tests.system.farm import scan_path
+from tests.system.scans import random_scan
+from tests.system.test_rebuilding import lose_ledger, running, succeeds
+from tests.waiting import eventually
+
+
+def test_a_backup_from_before_finalize_leaves_the_cluster_its_version_and_engine(tmp_path):
+    async def version_in_ledger(**put):
+        async with open_ledger(load_config(config), Node(name="test", port=1, data_dir=str(folder / "test"))) as ledger:
+            return msgspec.msgpack.decode((await ledger.transact(put=put, read=[VERSION_KEY])).values[VERSION_KEY])
+
+    def engine_of_a_new_scan():
+        farm.run(scan := random_scan())
+        return farm.get(f"{scan_path(scan.name)}/recipe").json()["engine"]
+
+    with running(folder := tmp_path / "farm", 1) as farm:
+        engine, config = engine_of_a_new_scan(), folder / "config.toml"
+        asyncio.run(version_in_ledger(**{VERSION_KEY: msgspec.msgpack.encode(KNOWN.oldest)}))
+        succeeds("backup", "--config", config, "--out", tmp_path / "backup")
+    lose_ledger(folder, tmp_path / "backup")
+    shutil.rmtree(folder / "coordinator-0")  # Only the stores remember.
+    with running(folder, 1) as farm:
+        assert engine_of_a_new_scan() == engine
+        eventually(lambda: asyncio.run(version_in_ledger()) == KNOWN.newest)

@@ -19,6 +19,7 @@ def native(package: str) -> Extension:
             "-ffp-contract=off",
             "-fvisibility=hidden",
             "-Wno-psabi",
+            "-Werror=implicit-function-declaration",  # As in GCC 14 and Clang 16.
         ],
         libraries=["m", "pthread"],
         define_macros=[("Py_LIMITED_API", "0x030B0000")],

@@ -1,15 +1,17 @@
 # A re-run of a series said untrue things about its frames
 
-Found by models testing series and the core from outside. None takes a fault.
+Found by models testing series, the clients and the core from outside. None takes a fault.
 
 | How it showed | Cause | Fix |
 |---|---|---|
 | A volume's recipe lost its skipped frames and measured angles when the original was deleted | Only the frames' records had them | The record of its first slice keeps them |
 | A volume of a failed re-run had "8 of 8" frames, none of which was sent | An ended re-run lets go of its source | The status finds the source by its id, as the recipe does |
 | A follower with every volume final in 0.7 s had a tail of 17 to 25 s | Its tail began anew only when it was idle | It begins anew whenever the source completes one of its windows |
+| A re-run that ended a sweep made 13 volumes, where the one before the sweep had 3 | A sweep drops the count | Its origin keeps it |
+| A volume's status met an assertion if its series was deleted meanwhile | Each route had to check again after each wait | The state of a deleted scan raises the 410 itself |
 
 **What is left.** A segment has up to 8,192 slices. With one row and 1,800 angles in each volume, their angles would make its records 130 MB, so they are kept only up to 16 for each slice. Smaller segments would change how a rebuild finds volumes, and keeping the original's manifests would break `no_orphans`. That case has an expected failure.
 
 **Cost.** A slice's record has one more field, which nodes of 0.9.0 ignore, and drop if they move its copies.
 
-**Tests.** `tests/coordinator/test_rerun_volumes.py`.
+**Tests.** `tests/coordinator/test_rerun_volumes.py`, and the last in `tests/system/test_series_reruns.py`.

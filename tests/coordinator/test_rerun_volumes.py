@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from slicefarm.model.blanks import blank_digest
+from slicefarm.model.errors import Problem
 from slicefarm.model.messages.stores import SavedFrames
 from slicefarm.model.segments import Kind, inner_id
 from tests.coordinator.stage import Stage, record_frames
@@ -57,3 +58,10 @@ def test_a_rerun_that_follows_without_a_pause_has_the_tail_of_its_last_volume():
         send(stage, series, range(number * WINDOW, (number + 1) * WINDOW))
     stage.wait(0.3)
     assert work_off(stage, rerun).state == "complete" and rerun.header.tail_s < 3
+
+
+def test_a_volume_whose_series_is_deleted_during_a_request_gets_410():
+    series = acquiring(stage := Stage(), range(WINDOW - 1))
+    stage.farm.lifecycle.scan_deleted(series)
+    with pytest.raises(Problem, match="was deleted"):
+        stage.farm.statuses.of(series.volume(0, None))

@@ -6,7 +6,7 @@ import pytest
 
 from slicefarm import Client, Problem
 from slicefarm.export import export_slices
-from slicefarm.model.recipe import Rerun
+from slicefarm.model.recipe import Rerun, Sweep
 from slicefarm.model.scan import volume_name
 from tests.system.commands import succeeds
 from tests.system.farm import scan_path
@@ -110,3 +110,13 @@ def test_a_rerun_is_exported_while_its_originals_archive_is_away(start_farm, tmp
         away.rename(folder)
         eventually(lambda: "nothing but zeros" in str(client.status(volume_name(name, 1)).warnings))
         assert export_slices(client, name, tmp_path / "after.npy").warnings == before
+
+
+def test_a_rerun_that_ends_two_sweeps_makes_as_many_volumes_as_the_one_before_them(farm, client):
+    begin(farm, series := random_series(48))
+    send(farm, series, range(48))
+    assert finish(farm, series, 48).ok
+    name, sweep, counts = series.name, Rerun(sweep=Sweep(row=1, centers=(7, 8))), []
+    for number, asked in enumerate([Rerun(volumes=3), sweep, sweep, Rerun(center=8)]):
+        counts.append(client.wait(name := client.rerun(name, f"{series.name}-{number}", asked).name, 30).volumes)
+    assert counts == [3, 1, 1, 3]

@@ -235,6 +235,18 @@ class Origin(msgspec.Struct, frozen=True, kw_only=True):
     """The id of `asked.flats_from`, if that is another scan."""
     before_sweep: KeptCenter | msgspec.UnsetType = msgspec.UNSET
     """An earlier re-run's centre, if this sweep tries others. A re-run that ends the sweep goes back to it."""
+    volumes_before_sweep: int | msgspec.UnsetType = msgspec.UNSET
+    """So it does to that one's number of volumes."""
+
+    @property
+    def volumes(self) -> int | None:
+        return self.asked.volumes or self.volumes_before_sweep or None
+
+    def then(self, later: Rerun) -> Rerun:
+        asked = self.asked.then(later)
+        return (
+            asked if asked.sweep or asked.volumes is not None else msgspec.structs.replace(asked, volumes=self.volumes)
+        )
 
     @property
     def lender(self) -> str | None:

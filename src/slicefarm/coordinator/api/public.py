@@ -98,7 +98,7 @@ async def put_rerun(term: Term, request: web.Request) -> web.Response:
     source, new = await scan_of(term, request), False
     keeps_lender = asked.flats_from is None
     centered = source if source.origin and keeps_center(source, asked) else None
-    asked, source_id = (origin.asked.then(asked), origin.scan_id) if (origin := source.origin) else (asked, source.id)
+    asked, source_id = (origin.then(asked), origin.scan_id) if (origin := source.origin) else (asked, source.id)
     if not await term.entry(name):  # A repeat needs neither the original nor the lender, which may be deleted by now.
         source = await term.scan_or_series(await term.name_of(origin.scan, origin.scan_id)) if origin else source
         if (
@@ -110,7 +110,7 @@ async def put_rerun(term: Term, request: web.Request) -> web.Response:
             raise Problem(
                 409, "conflict", f"The lender of its flats is now called {lender!r}. Give that as flats_from."
             )
-        new = await _accept_rerun(term, request, name, source, asked, centered)
+        new = await _accept_rerun(term, request, name, source, asked, centered, origin.volumes if origin else None)
     scan = await term.scan(name)
     if not scan.origin or (scan.origin.scan_id, scan.origin.asked) != (source_id, asked):
         raise _name_taken(name)
@@ -119,7 +119,13 @@ async def put_rerun(term: Term, request: web.Request) -> web.Response:
 
 
 async def _accept_rerun(
-    term: Term, request: web.Request, name: str, source: Queued, asked: Rerun, centered: Queued | None
+    term: Term,
+    request: web.Request,
+    name: str,
+    source: Queued,
+    asked: Rerun,
+    centered: Queued | None,
+    earlier_volumes: int | None,
 ) -> bool:
     """False if another request has taken the name meanwhile."""
     lender = await _lender(term, request, asked.flats_from) if asked.flats_from not in (None, source.name) else None
@@ -134,7 +140,9 @@ async def _accept_rerun(
     for each in sources:
         term.farm.catalog.header(each.name)  # It may have been deleted meanwhile.
     if new:
-        term.farm.accepting.rerun_requested(name, source, asked, secrets.token_hex(8), time.time(), lender, centered)
+        term.farm.accepting.rerun_requested(
+            name, source, asked, secrets.token_hex(8), time.time(), lender, centered, earlier_volumes
+        )
     return new
 
 

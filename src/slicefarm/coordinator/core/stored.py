@@ -10,6 +10,7 @@ from slicefarm.coordinator.core.checks import Checks
 from slicefarm.coordinator.core.last_frame import LastFrame
 from slicefarm.coordinator.core.unsaved import Unsaved
 from slicefarm.model.api import ScanState, ScanStatus
+from slicefarm.model.errors import deleted_scan
 from slicefarm.model.flaws import FlawTally
 from slicefarm.model.old_formats import software_of
 from slicefarm.model.recipe import CenterSearch, Flaws, Origin, Recipe
@@ -158,7 +159,8 @@ class Stored(ABC):
     @property
     def state(self) -> ScanState:
         phase = self.header.phase
-        assert phase != "deleted"
+        if phase == "deleted":  # While a request waited for something else.
+            raise deleted_scan(self.name)
         return phase if phase != "active" else "acquiring" if self.unsaved else "reconstructing"
 
     def status(self, listing_frames: bool = True) -> ScanStatus:

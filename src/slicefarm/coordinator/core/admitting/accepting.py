@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from slicefarm.coordinator.core.admitting.admission import Admission
 from slicefarm.coordinator.core.admitting.queueing import Place, take_order, take_place
 from slicefarm.coordinator.core.admitting.rescuing import record_overruns
@@ -60,12 +62,15 @@ class Accepting:
         unix_s: float = 0,
         lender: Queued | None = None,
         centered: Queued | None = None,
+        earlier_volumes: int | None = None,
     ) -> None:
         """For a name that is not taken. The shell has looked for the unseen frames of the source and the lender."""
         if lender:
             self._losses.require_references(lender.name)
         lost = self._losses.lost_to_rerun(source.name, asked.incomplete, has_lender=bool(lender))
         settings, origin = plan_rerun(source, asked, lost, lender, centered)
+        if asked.volumes is None and earlier_volumes:
+            origin = replace(origin, volumes_before_sweep=earlier_volumes)
         header = Header(
             new_id,
             "active",

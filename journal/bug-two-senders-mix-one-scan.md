@@ -22,7 +22,8 @@ No frame of a single acquisition is ever refused, in any order, from any number 
 
 **What is left.** The script's second sender sends exactly the missing frames, and stops. With the first acquisition's pixels, the same calls are a resumption that 0.9.0's manual allows ("any frame, in any order").
 So no rule on the calls can refuse the one and accept the other. Nor can one on the pixels: the mixture is itself a possible acquisition, whose sender would make the same requests, byte for byte.
-The leader keeps a join only in memory, so a takeover forgets it. A series gets only the client's checks, since its volumes turn final as it goes.
+The join and any doubt are in the scan's header, which earlier releases ignore, so they outlast a takeover. A store's report is only a hint: if it does not reach a leader within the wait, the scan turns final, and only its sender's 409 tells.
+A series is taken in order, so its volumes do not wait, and only repeated refusals stop it.
 
 | Option | Why not |
 |---|---|

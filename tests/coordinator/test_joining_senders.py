@@ -2,6 +2,7 @@
 
 from unittest.mock import patch
 
+import pytest
 from aiohttp.test_utils import make_mocked_request
 
 from slicefarm.coordinator.api import public
@@ -94,3 +95,18 @@ def test_refusals_of_the_joiners_own_frames_or_from_before_it_show_nothing():
     story.is_refused(12, 13)
     story.is_refused(0, 1, ago_s=3)
     assert not story.has_failed()
+
+
+@pytest.mark.parametrize("refused", ["before", "after", "never"])
+def test_a_new_leader_knows_of_the_join(refused):
+    (story := Joined()).adds(5)
+    if refused == "before":
+        story.is_refused(9)
+    record_frames((stage := story.stage).ledger, story.scan.id, story.scan.records)
+    stage.settle()
+    stage.fail_over()
+    story.scan = stage.farm.catalog.open[story.scan.id]
+    story.adds(15)
+    if refused == "after":
+        story.is_refused(9)
+    assert story.has_failed() == (refused != "never")

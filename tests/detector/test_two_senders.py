@@ -12,6 +12,8 @@ from slicefarm.sources.source import read_frame
 from tests.detector.test_one_name import FRAMES, PROJECTIONS, REFERENCES, SETTINGS, File, held, interrupted
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
+from tests.system.test_series import begin, put, random_series
+from tests.waiting import eventually
 
 SLOW = SETTINGS.changed({"fps": 0.5})
 """So that a busy machine keeps within its frame intervals."""
@@ -132,3 +134,13 @@ def test_a_retake_over_plain_http_gives_no_slice(farm, step):
         assert reply.status_code == (409 if index < 10 else 201)
     farm.wait(scan, "failed")
     assert farm.status(scan)["final_slices"] == 0
+
+
+def test_a_series_that_is_retaken_through_its_refusals_gives_no_mixed_volume(farm):
+    begin(farm, series := random_series(30, fps=SLOW.fps, max_projections=30))
+    assert put(farm, series, range(6)).ok
+    assert farm.declare(series).status_code == 200
+    series.frames["projections"] += 1
+    assert [put(farm, series, [index]).status_code for index in range(30)] == [409] * 6 + [201] * 24
+    eventually(lambda: farm.status(series)["state"] in ("failed", "complete"))
+    assert farm.status(series)["final_slices"] == 0

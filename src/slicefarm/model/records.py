@@ -134,6 +134,8 @@ class Header(msgspec.Struct, frozen=True):
     """The release that accepted it, or gave it its engine. See `software_of`."""
     overran_after: int = 0
     """Scans up to this `number` were admitted without some of its work, so it gives way to them under any leader."""
+    joined: tuple[int, bool] | None = None
+    """How many projections it had when a sender last joined it, and whether that one seems to have other pixels."""
 
     def __post_init__(self) -> None:
         check_format(self.format)

@@ -12,9 +12,6 @@ OPEN_BUGS = {
     "Missing copies can wait": [
         Plain("test_copies.py::test_a_store_that_is_nine_tenths_full_has_room_for_a_third_copy"),
     ],
-    "Two senders can mix one scan": [
-        Plain("test_detectors.py::test_a_new_leader_knows_that_a_sender_has_joined"),
-    ],
     "A re-run of a series can lose part of its recipe": [
         Plain("test_series.py::test_a_thin_reruns_volume_keeps_its_measured_angles_when_the_original_is_deleted"),
     ],

@@ -202,3 +202,16 @@ async def test_what_older_nodes_would_get_wrong_waits_until_the_upgrade_is_final
             handshake_of(session).learn(PARTS_OF_SERIES)
             stage.wait(1)
             assert (await handler(term, request)).status == 201
+
+
+async def test_the_tail_counts_from_a_last_frame_that_comes_in_with_its_segment():
+    series = acquiring(stage := Stage(), range(WINDOW - 1))
+    stage.farm.segments.end_at(series, WINDOW)
+    stage.wait(stage.farm.config.stall_after_s + 1)
+    stage.settle()
+    async with next_term(stage) as term:
+        series, home = await term.scan("g/a"), inner_id(series.id, Kind.FRAMES, 0)
+        stage.wait(10)
+        record_frames(stage.ledger, home, records_of([WINDOW - 1]), stage.farm.clocks.at(stage.farm.unix_s))
+        await term.series.segment(series, Kind.FRAMES, 0)
+        assert not series.unsaved and stage.farm.tails.so_far_s(series) < 1

@@ -114,8 +114,11 @@ class Segments:
     def scan_loaded(self, scan: Stored) -> None:
         if not (series := self._catalog.series_of(scan.id)):
             return
+        saved = series.saved_projections
         for segment in [scan] if isinstance(scan, Segment) else self._catalog.segments_in_memory(series):
             self.changed(series, segment)
+        if series.saved_projections > saved:
+            series.last_frame.heard_at = scan.last_frame.heard_at
         if scan is series and not (series.header.ended or series.origin):
             self._catalog.set_door(series, Door(series.course.end))  # The last leader may have been finishing it.
 

@@ -69,7 +69,7 @@ showed, its cause, its fix and its test.
 - [crowd](crowd.md): Serving 1,000 workers.
 - [ledger](ledger.md): Why an etcd member is never restarted as it was.
 - [wrong-ledger-disks](wrong-ledger-disks.md): Why no single old, foreign or trial disk erases a scan.
-- [ledger-snapshots](ledger-snapshots.md): Why a snapshot that only a dead node could expose must be served.
+- [ledger-snapshots](ledger-snapshots.md): Why a snapshot looks like a power cut, and which nodes a restarted ledger must hear.
 - [ledger-rebuild](ledger-rebuild.md): Losing the whole ledger, and starting without a member.
 - [ledger-cost](ledger-cost.md): Reads with one write, shared commits, and less polling.
 - [ledger-voters](ledger-voters.md): Taking the vote from a member that stays away.
@@ -154,6 +154,7 @@ showed, its cause, its fix and its test.
 ## Checking
 
 - [bugs-of-0.9](bugs-of-0.9.md): The state of every bug that is known in 0.9.0.
+- [leads-on-the-leader-and-limits](leads-on-the-leader-and-limits.md): What became of the leads on the leader, the limits and the commands.
 - [checker](checker.md): The outside checker, and what it found.
 - [steady-tests](steady-tests.md): Virtual time, stated capacities and the quick tier.
 - [fault-runs](fault-runs.md): Results of fault runs.

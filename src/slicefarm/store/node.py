@@ -94,6 +94,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
             disk.version = lambda: stores.handshake.version
             writer = CopyWriter(node, disk, stores, Drains(ledger.transact, config.membership.change), write_pool)
             intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(free), cores_of(node))
+            intake.ingest.on_conflict = outbox.frame_refused
             parts = PartService(node.name, disk, writer, intake.receiver, stores)
             deletions = Deletions(ledger, intake.ingest.name_of)
             readers = ReaderService(
@@ -163,7 +164,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
 
 
 async def _join(node: StoreNode, ledger: Ledger, stores: Stores) -> None:
-    await join(ledger, stores.handshake, is_coordinator=False)
+    await join(ledger, stores.handshake, Path(node.data_dir), is_coordinator=False)
     await keep_stamped(Path(node.data_dir), stores.handshake)
 
 

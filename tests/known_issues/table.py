@@ -17,7 +17,6 @@ OPEN_BUGS = {
     ],
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
-        Plain("test_centres.py::test_the_right_centre_is_used_if_the_search_has_found_it"),
         Plain("test_guesses.py::test_a_range_of_angles_is_not_stretched_over_a_scan_that_stopped_early"),
         Plain("test_guesses.py::test_a_first_angle_that_was_never_written_is_not_used"),
         Plain("test_guesses.py::test_no_frame_takes_the_angle_of_a_trigger_that_the_camera_ignored"),
@@ -25,9 +24,6 @@ OPEN_BUGS = {
         Plain("test_spoilt_scans.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
         Plain("test_spoilt_scans.py::test_many_flats_among_the_first_projections_do_not_spoil_the_slice"),
         Plain("test_spoilt_scans.py::test_partly_blocked_views_do_not_spoil_the_slice"),
-        Plain(
-            "test_spoilt_scans.py::test_flats_among_the_projections_do_not_spoil_a_sample_that_was_out_of_view_earlier"
-        ),
         Plain("test_spoilt_scans.py::test_a_scans_only_flat_is_doubted_if_it_is_the_first_projection"),
         Plain("test_spoilt_scans.py::test_the_tilt_of_a_wide_sample_with_pores_near_the_noise_is_a_finding"),
         Plain("test_spoilt_scans.py::test_wrong_angles_are_a_finding_behind_a_wide_dense_sample"),

@@ -137,6 +137,8 @@ class RowCheck(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_among_flats: bool = False
     """The other projections show nothing. If that is so in every row, it is they that lack the sample."""
     mixups: Mixups | None = None
+    ends_like_flats: bool | None = False
+    """Every flat seems to show the sample, as the first or the last projection does. None if the row cannot tell."""
     beam: float = 0
     """The counts of the open beam."""
     lit: Run | None = None

@@ -10,6 +10,7 @@ from collections import Counter
 from collections.abc import Collection
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 from slicefarm.engine.bad_projections import opening_of
 from slicefarm.engine.check.agreement import levelled
@@ -19,7 +20,8 @@ from slicefarm.model.report import Mixups, RowCheck, Runs
 from slicefarm.model.selection import numbers_of, runs_of
 
 _PARTS, _END_VIEWS = 24, 8
-_LEAST_SHADOW, _SIGMAS, _GROWTH, _FURTHER = 0.005, 4, 3, 1.5
+_LEAST_SHADOW, _SIGMAS, _GROWTH, _LEAST_GHOST = 0.005, 4, 3, 0.05
+_STRETCHES, _BY_CHANCE = 30, 1.7
 _PLAINER, _NO_BEAM = 16, 2
 """A view with the sample has so many times the variance of one without. Beyond this p, a part has no beam."""
 _LEAST_SHOWING, _FEW_RUNS, _MOST_RUNS = 0.1, 3, 100
@@ -57,6 +59,11 @@ def flats_with_the_sample(checks: Collection[RowCheck]) -> Runs:
     if not any(row.keeps_them for row in showing) or len(showing) < min(2, len(rows)):
         return ()
     return showing[0].shaded_flats if 2 * showing[0].contrast > rows[0].contrast else ()
+
+
+def all_flats_show_the_sample(checks: Collection[RowCheck]) -> bool:
+    """A beam's stripes can do the same in an empty row, so no row may show the sample at both ends."""
+    return {check.ends_like_flats for check in checks} - {None} == {True}
 
 
 def flats_in_the_opening(checks: Collection[RowCheck]) -> Runs:
@@ -108,14 +115,28 @@ def _showing_the_sample(flats: np.ndarray, views: np.ndarray, noise: float) -> n
 
 
 def _is_like_a_view(flats: np.ndarray, views: np.ndarray, noise: float) -> bool:
-    """Whether they are no further from the mean view than views are.
+    """Whether they equal some view, to within the noise. The sample may have stood at any angle for them.
 
     Flats in a beam that has changed hold its new pattern, as all views do, but they lack the sample's shadow.
     """
-    mean, free = views.mean(axis=0), views.shape[1] - 2
-    turning = max(0, np.quantile((levelled(views - mean) ** 2).sum(axis=1), 0.95) - free * noise)
-    apart = levelled(flats - mean).mean(axis=0)
-    return bool(apart @ apart < _FURTHER * turning + 2 * free * noise * (1 / len(flats) + 1 / len(views)))
+    run = max(1, len(views) // _STRETCHES)
+    stretches, free = sliding_window_view(levelled(views), run, axis=0).mean(axis=2), views.shape[1] - 2
+    apart = np.square(stretches - levelled(flats).mean(axis=0)).sum(axis=1).min()
+    turning = np.square(stretches - stretches.mean(axis=0)).sum(axis=1).mean()
+    return bool(apart < turning / 4 + _BY_CHANCE * free * noise * (1 / len(flats) + 1 / run))
+
+
+def ends_like_the_flats(lines: np.ndarray) -> bool | None:
+    """Whether the first or the last view shows nothing, and most others are as much brighter in places as darker.
+
+    That is so if every flat shows the sample as it stands there. None if the row may just be empty."""
+    views = binned(lines, max(1, lines.shape[1] // _PARTS))
+    least, middle, most = np.quantile(views, [0, 0.5, 1], axis=1)
+    brighter, darker = np.median(np.minimum(middle, 0) - least), np.median(most - middle)
+    noise = np.median(np.ptp(np.diff(views, axis=0), axis=1))
+    if (uneven := min((most - least)[[0, -1]])) > 2 * noise:
+        return False
+    return True if brighter > max(_LEAST_GHOST, darker / 3, 3 * uneven) else None
 
 
 def _has_pattern(flats: np.ndarray, dim: np.ndarray, bright: np.ndarray, seen: np.ndarray, noise: float) -> bool:

@@ -9,7 +9,12 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from slicefarm.engine.check.agreement import full_turns
-from slicefarm.engine.check.mixups import flats_in_the_opening, flats_with_the_sample, perhaps_without_beam
+from slicefarm.engine.check.mixups import (
+    all_flats_show_the_sample,
+    flats_in_the_opening,
+    flats_with_the_sample,
+    perhaps_without_beam,
+)
 from slicefarm.engine.check.placing import by_height, is_aslant, lean_of, move_of
 from slicefarm.engine.flat_field import least_beam
 from slicefarm.model.errors import Problem
@@ -107,6 +112,10 @@ _SHADED = (
     "beam changed after the others were taken. Values may be wrong. Look at these flats, and leave them out with "
     "--skip-flats only if the sample is in them."
 )
+_ALL_SHADED = (
+    "Every flat seems to show the sample: the first or the last projection equals them, and the others are brighter "
+    "in places. Values are then wrong. Look at the flats, and take others with --flats-from if the sample is in them."
+)
 _NEEDS_VARIATION: set[Symptom] = {"short_arc", "scale", "disorder", "off_path", "jump", "unmirrored"}
 
 
@@ -133,6 +142,8 @@ def report_of(checks: Collection[RowCheck], settings: ScanSettings, slices: rang
         findings = list(_symptoms(_without(checks, _OF_A_LEAN)))
     if any(finding.code == "blended_turns" for finding in findings) and len(full_turns(settings.chosen.angles_deg)) < 2:
         findings = [Finding(one.code, _BLENDED_STRETCHES) if one.code == "blended_turns" else one for one in findings]
+    if all_flats_show_the_sample(lit):  # That explains any other symptom.
+        findings = [Finding("not_transmission", _ALL_SHADED)]
     sound = all(finding.code == "leaves_view" for finding in findings)
     center, tilt_deg, of_axis = _axis(checks, settings, slices) if sound else (None, None, [])
     offsets = [check.offset for check in checks if check.offset and check.by_mass and _is_known(check.by_mass)]

@@ -10,7 +10,8 @@ from slicefarm.engine.center.extrapolating import without_reach
 from slicefarm.engine.center.matching import BORNE_OUT, ROW_EVIDENCE, Facing
 from slicefarm.engine.center.rivals import is_near
 from slicefarm.engine.check.agreement import Views, starved_jump, starved_views
-from slicefarm.engine.check.mixups import mixups_of
+from slicefarm.engine.check.mixups import ends_like_the_flats, mixups_of
+from slicefarm.engine.check.order import Order
 from slicefarm.engine.check.placing import is_aslant, least_offset, weight_of
 from slicefarm.engine.check.sinogram import Sinogram, binned
 from slicefarm.engine.full_turn import is_one_sided, is_stitched
@@ -57,6 +58,20 @@ _SHORT_ARC_DEG = 7
 @np.errstate(all="ignore")
 def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = None) -> RowCheck:
     """Judges the projections so far. Other angles than the scan's own may be tried."""
+    check = _by_views(sinogram, row, angles_deg)
+    if check.symptoms or check.blocked or check.by_mass or sinogram.absent:
+        return check
+    planned = np.array(sinogram.settings.angles_deg if angles_deg is None else angles_deg, np.float64)
+    symptoms = Symptoms()
+    if order := Order.of(planned[: sinogram.projections], sinogram.lines):
+        if (jump := order.jump()) is not None:
+            symptoms["jump"] = sinogram.numbers[jump]
+        elif order.turns_twice_as_far():
+            symptoms["stretch"] = 2
+    return replace(check, has_sample=True, varies=True, symptoms=symptoms) if symptoms else check
+
+
+def _by_views(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None) -> RowCheck:
     settings, lines = sinogram.settings, sinogram.lines
     lit = (sinogram.lit[0], sinogram.lit[-1]) if len(sinogram.lit) < _MOSTLY_LIT * settings.columns else None
     count, has_come = len(lines) - len(sinogram.absent), np.isin(range(len(lines)), sinogram.absent, invert=True)
@@ -69,7 +84,7 @@ def examine(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None = N
     raw, lines = lines, without_outliers(planned[: len(lines)], lines)
     outliers = lines[:0] if lines is raw else (raw - lines)[(raw != lines).any(axis=1)]
     odd = _odd_projections(lines)
-    plain = replace(plain, mixups=mixups_of(sinogram, ~odd))
+    plain = replace(plain, mixups=mixups_of(sinogram, ~odd), ends_like_flats=ends_like_the_flats(raw))
     least, out = _least_offset(sinogram, planned, lines, settings.center) if odd.any() else (None, 0)
     if least and 2 * math.hypot(*least) > len(sinogram.lit):  # It only passes through the view.
         return replace(plain, has_sample=True, least_offset=least, symptoms={"leaves": out})

@@ -62,3 +62,8 @@ and it is a weak one: the search's measure of sharpness differs by 0.4% between 
 
 The search gives a doubt in both cases. `test_half_a_turn_of_a_perfect_laminate_fits_another_centre_in_a_beam_that_tilts_so_the_search_doubts` takes the scan that was expected to fail.
 It shows that the seam closes about the other centre to a fifth of a pixel's noise, with a tilt of under 3.5% at each end, and that the doubt is given.
+
+## Since then
+
+The engine [leaves out flats after which the picture jumps](bug-jumps-were-summed.md), and the check [names the three faults of the old tests](bug-report-misses-faint-faults.md).
+The test that asserted the use of doubtful frames is gone. What is left has expected failures in `tests/known_issues/test_spoilt_scans.py`.

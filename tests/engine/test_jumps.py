@@ -85,3 +85,9 @@ def test_every_row_leaves_out_just_the_spoilt_projections(name):
 )
 def test_a_sound_scan_that_changes_quickly_loses_nothing(name):
     assert {outcome for seed in range(4) for outcome in jumps.trial(name, seed)} == {"same"}
+
+
+@pytest.mark.parametrize("edge_on_deg", [64.3, 66.3, 68.3, 70.3])
+def test_a_thin_wide_sheet_that_turns_edge_on_did_not_come_from_nowhere(edge_on_deg):
+    sheet = Rods([(10, 10, 550, 0.001)], np.arange(180.0) - edge_on_deg, columns=256, center=128.0, counts=1000)
+    assert listed(result(replace(sheet.settings, center=sheet.center), sheet.frames)[1]) == []

@@ -4,9 +4,11 @@ import numpy as np
 import pytest
 
 from experiments.centers import drifting, hidden
-from experiments.centers.periodic import Rods
+from experiments.centers.periodic import Rods, grains
 from experiments.checks.scans import TROUBLED, random_scan
 from slicefarm.engine import find_center
+from slicefarm.model.engines import for_engine
+from tests.engine.test_check import codes, report
 
 
 def error_of(scan):
@@ -31,7 +33,6 @@ def test_a_faint_sample_in_a_furnace_gets_its_own_centre(seed):
         ("sheets, wide full turn", 12),
         ("sheets, half turn in view", 23),
         ("an inclusion, wide half turn", 2),
-        ("an inclusion, wide half turn", 17),
         ("five stripes: faint", 16),
     ],
 )
@@ -44,5 +45,31 @@ def test_a_beam_that_drifts_overrules_no_right_centre(seed):
     assert drifting.trial(seed)[0].startswith("right")
 
 
+def test_a_centre_that_the_outlines_of_opaque_parts_contradict_is_doubted_but_not_overruled():
+    scan = hidden.FAMILIES["an inclusion, wide half turn"](17)
+    before, now = (find_center(one, scan.read_band) for one in (for_engine("fourier-8", scan.settings), scan.settings))
+    assert (now.center, before.doubt) == (before.center, None)
+    assert f"about column {int(scan.center)}." in now.doubt
+
+
 def test_the_noise_behind_something_opaque_refutes_no_right_centre():
     assert hidden.trial("an inclusion, half acquisition", 2034) == "right"
+
+
+def test_a_scan_of_the_engine_before_keeps_the_centre_that_it_gave():
+    scan = TROUBLED["a furnace: faint"](random_scan(4141).but(rows=4))
+    assert abs(find_center(for_engine("fourier-8", scan.settings), scan.read_band).center - scan.center) > 1
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_flats_among_the_projections_overrule_no_right_centre(seed):
+    parts = [(4 + 12j, 70, 70, 0.008), *grains(np.random.default_rng(seed), 50, 10), (20 - 15j, 2, 2, 2.5)]
+    scan = hidden.WithDarks(parts, np.arange(180.0), columns=256, center=130.3, counts=500)
+    scan.frames["projections"][-3:] = scan.frames["flats"][:3]
+    assert error_of(scan) < 1
+
+
+@pytest.mark.parametrize(("name", "seed"), [("sheets, half acquisition", 7), ("a furnace: faint, full turn", 2)])
+def test_the_report_does_not_advise_the_centre_that_the_review_has_overruled(name, seed):
+    scan = hidden.FAMILIES[name](seed)
+    assert "wrong_center" not in codes(report(scan, center=scan.center))

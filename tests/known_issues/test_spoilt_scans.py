@@ -1,12 +1,11 @@
 """Mislabelled frames, bad frames, a tilt and wrong angles can spoil slices."""
 
-import pytest
 from msgspec.structs import replace
 
+from experiments.checks import order
 from experiments.checks.awkward import porous
 from experiments.checks.mixups import Case
-from experiments.checks.scans import FAULTY, GOOD, random_scan
-from slicefarm.model.recipe import warnings_about
+from experiments.checks.scans import random_scan
 from tests.engine.test_bad_frames import dimmed, scan
 from tests.engine.test_bad_pixels import distance, result
 from tests.engine.test_check import codes, report
@@ -45,26 +44,14 @@ def test_partly_blocked_views_do_not_spoil_the_slice():
 
 
 @open_bug
-def test_a_scans_only_flat_is_doubted_if_it_is_the_first_projection():
-    settings, frames = scan(rows=4)
-    case = Case(replace(settings, flats=1), frames | {"flats": frames["projections"][:1]})
-    _, flaws = result(case.settings, case.frames)
-    doubts = [*warnings_about(case.settings, None, flaws[0], 1), *codes(report(case))]
-    with the_bug():
-        assert doubts
-
-
-@open_bug
-def test_the_tilt_of_a_wide_sample_with_pores_near_the_noise_is_a_finding():
-    found = report(porous(random_scan(1), tilt_deg=3.14, size=1.5))
+def test_a_slight_tilt_of_a_wide_sample_is_a_finding():
+    found = report(porous(random_scan(1), tilt_deg=0.7, size=1.5))
     with the_bug():
         assert codes(found)
 
 
 @open_bug
-@pytest.mark.parametrize(("fault", "attenuation"), [("a full turn declared as half", 7), ("sorted by name", 9)])
-def test_wrong_angles_are_a_finding_behind_a_wide_dense_sample(fault, attenuation):
-    dense = GOOD["wide"](random_scan(0)).but(counts=18_000, attenuation=attenuation)
-    found = report(FAULTY[fault][0](dense))
+def test_shuffled_frames_of_a_faint_wide_sample_are_a_finding():
+    found = report(order.FAULTS["shuffled frames"](order.wide(15)))
     with the_bug():
         assert codes(found)

@@ -13,7 +13,8 @@ _SMALL_STEP_DEG = 2.1
 _LONGEST_SHARE = 6
 _DARKER, _FLAT_LEVEL, _LEAST_CONTRAST = 2, 0.4, 0.01
 """As in native/judge.c."""
-_INNER, _LEAST_SHOWING, _BOLDER = slice(3, -3), 3, 6
+_INNER, _LEAST_SHOWING, _BOLDER = slice(3, -3), 6, 6
+_AROUND, _PACES = 4, 5
 
 
 def longest_run(settings: ScanSettings) -> int:
@@ -33,7 +34,7 @@ def judge_opening(readings: np.ndarray, longest_run: int) -> np.ndarray:
     histories = _typical(readings, flats)
     usual = readings["contrast"][histories["anchor"], np.arange(len(histories))]
     for row in np.flatnonzero(readings["contrast"][-1] > _BOLDER * usual) if longest_run else ():
-        flats[row] = _outvoting_flats(readings[:, row], readings[histories["anchor"][row], row])
+        flats[row] = _outvoting_flats(readings[:, row])
     histories = _typical(readings, flats) if flats.any() else histories
     histories["longest_run"] = longest_run
     histories["least_contrast"][flats.any(axis=1)] = 0  # So few lines must not condemn the rest of the scan.
@@ -42,7 +43,7 @@ def judge_opening(readings: np.ndarray, longest_run: int) -> np.ndarray:
     return histories
 
 
-def _outvoting_flats(lines: np.ndarray, typical: np.void) -> np.ndarray | bool:
+def _outvoting_flats(lines: np.ndarray) -> np.ndarray | bool:
     """Marks the lines that show nothing, if the others show a sample that came from nowhere, and is still there."""
     showing = lines["contrast"] > max(_LEAST_CONTRAST, lines["contrast"][-1]) / 2
     empty = ~showing & (np.abs(lines["level"]) < _FLAT_LEVEL) & (lines["blank"] == GOOD)
@@ -52,8 +53,10 @@ def _outvoting_flats(lines: np.ndarray, typical: np.void) -> np.ndarray | bool:
     noise, depth = middle(np.ptp(np.diff(air, axis=0), axis=1)).item(), shadows.max(axis=1)
     is_air = middle(np.ptp(air, axis=1)).item() < 2 * noise + _LEAST_CONTRAST / 2
     first = np.flatnonzero(empty)[-1] + 1
-    came = lines["means"][first : first + 2, _INNER] - typical["means"][_INNER]
-    is_sudden = came.max() > (lines["means"][showing] - typical["means"]).max() / 2
+    came = (lines["means"][first + 1] - air[-1])[_INNER].max()
+    # The shadow of a sheet that turns edge on grows fast too, but it does so before and after.
+    pace = max(np.abs(np.diff(some, axis=0)).max() for some in (air[-_AROUND:], lines["means"][first + 1 :][:_AROUND]))
+    is_sudden = came > max(_PACES * pace, (lines["means"][showing] - air[-1]).max() / 2)
     # A shutter or a post hides one side, and does not turn.
     is_one_sided = abs(shadows[-1, 0] - shadows[-1, -1]) > depth[-1] / 2
     turns = np.ptp(lines["means"][-1] - lines["means"][first + 1]) > 4 * noise + depth[-1] / 32

@@ -40,7 +40,7 @@ def has_opaque_part(lines: np.ndarray) -> bool:
 
 
 def tamed(lines: np.ndarray) -> np.ndarray:
-    """Of ln T, (frame, row, column). Only the outline of what is opaque is left."""
+    """Of ln T. Only the outline of what is opaque is left."""
     return np.asarray(np.maximum(lines, _bright(lines) - _DEEPEST))
 
 

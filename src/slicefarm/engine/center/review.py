@@ -8,18 +8,23 @@ Lines are ln T. Every sum is of integers or in a fixed order, so the answers are
 """
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from slicefarm.engine.angles import cos_sin
+from slicefarm.engine.center.looks import has_opaque_part
 from slicefarm.engine.center.mirror import FIXED_ONE, logarithm, misfits_and_powers
 from slicefarm.engine.center.verdict import SURE_WITHIN
+from slicefarm.engine.center.views import Opposites, meeting_directions
+from slicefarm.engine.medians import middle
 
+_MOST_DIRECTIONS, _MOST_FRAMES = 48, 192
 _LEAST_DIRECTIONS, _LEAST_FRAMES, _LEAST_COLUMNS = 12, 48, 64
 _RIM = 0.03
 """Of the width. So near an edge, too little overlaps to go by."""
-_CLOSER, _WORSE, _FAR_WORSE = 1.2, 1.5, 3
+_CLOSER, _WORSE = 1.2, 1.5
 """So many times as much is left unexplained by a centre that is refuted."""
 _NEARLY_EQUAL = 0.01
 """So much of an overlap's changes may fail to mirror about the axis, beyond the noise."""
@@ -35,8 +40,26 @@ class Other(NamedTuple):
     """If not, it shows too little to be more than a rival."""
 
 
+class Review:
+    def __init__(self, angles_deg: Sequence[float], is_full_turn: bool) -> None:
+        turned_deg = [angle - angles_deg[0] for angle in angles_deg]  # So that the directions are in the order of time.
+        directions, _ = meeting_directions(turned_deg, _MOST_DIRECTIONS)
+        self._opposites = Opposites(turned_deg, directions, 2) if is_full_turn else None
+        count = min(_MOST_FRAMES, len(angles_deg))
+        evenly = [(2 * index + 1) * len(angles_deg) // (2 * count) for index in range(count)]
+        self.frames = sorted(self._opposites.frames) if self._opposites else evenly
+        self._angles_deg = np.take(angles_deg, self.frames)
+
+    def of(self, lines: np.ndarray, center: float, is_doubted: bool = False) -> Other | None:
+        """From one line of each of its frames. None if they do not contradict this centre."""
+        lines = lines.astype(np.float64)
+        if not self._opposites:
+            return _by_harmonics(self._angles_deg, lines, center)
+        return _by_all_directions(self._opposites.views(dict(zip(self.frames, lines, strict=True))), center, is_doubted)
+
+
 @np.errstate(all="ignore")
-def by_all_directions(views: np.ndarray, center: float, is_doubted: bool) -> Other | None:
+def _by_all_directions(views: np.ndarray, center: float, is_doubted: bool) -> Other | None:
     """Another centre, if a full turn's opposite views, (side, direction, column), mirror plainly better about it."""
     _, directions, columns = views.shape
     if directions < _LEAST_DIRECTIONS or columns < _LEAST_COLUMNS:
@@ -94,14 +117,19 @@ def _leaves_noise(views: np.ndarray, pairing: int) -> bool:
 
 
 @np.errstate(all="ignore")
-def by_harmonics(angles_deg: np.ndarray, lines: np.ndarray, center: float) -> Other | None:
+def _by_harmonics(angles_deg: np.ndarray, lines: np.ndarray, center: float) -> Other | None:
     """Another centre, if what turns stays in view and plainly turns about that one. Lines are (projection, column).
 
     Take a wave of k radians a column. About the axis, the lines' share of its cosine has only even harmonics of the
     angle, and that of its sine only odd ones. Within the radius R, both end at about k R (Helgason and Ludwig).
     """
-    if len(lines) < _LEAST_FRAMES or lines.shape[1] < _LEAST_COLUMNS:
+    if (
+        lines.shape[1] < _LEAST_COLUMNS
+        or has_opaque_part(lines)
+        or (whole := _have_usual_mass(lines)).sum() < _LEAST_FRAMES
+    ):
         return None
+    angles_deg, lines = angles_deg[whole], lines[whole]
     size, order = math.ceil(lines.shape[1] / _MOST_BINS), np.argsort(np.mod(angles_deg, 360), kind="stable")
     bins = _total(lines[order, : lines.shape[1] // size * size].reshape(len(lines), -1, size))
     if not (swept := _swept(bins)):
@@ -113,13 +141,22 @@ def by_harmonics(angles_deg: np.ndarray, lines: np.ndarray, center: float) -> Ot
     centers, least = places + first * size + (size - 1) / 2, misfit.min()
     beyond = (misfit - least) / (2 * least / free)  # The square of the standard errors.
     own = int(np.abs(centers - center).argmin())
-    fits = least < _WHITE * free * noise or _FAR_WORSE * least < misfit[own]
+    fits = least < _WHITE * free * noise
     fits &= 1 < 3 * misfit.argmin() / len(misfit) < 2
     best = float(centers[misfit.argmin()])
     if not (fits and beyond[own] > _SIGMAS * _SIGMAS and abs(best - center) > SURE_WITHIN):
         return None
     by_details = (fine[own] - fine[misfit.argmin()]) / (2 * least / free)  # A beam that drifts fakes broad waves.
     return Other(best, by_details > _DETAIL_SIGMAS * _DETAIL_SIGMAS) if by_details > 0 else None
+
+
+def _have_usual_mass(lines: np.ndarray) -> np.ndarray:
+    """The others are blocked, or have no beam or no sample."""
+    edge = lines.shape[1] // 8
+    air = (_total(lines[:, :edge]) + _total(lines[:, -edge:])) / (2 * edge)
+    mass = air - _total(lines) / lines.shape[1]
+    odd = np.abs(mass - middle(mass))
+    return np.asarray((odd <= 6 * middle(odd) + np.abs(middle(mass)) / 50) & (np.abs(air - middle(air)) < 1))
 
 
 def _swept(lines: np.ndarray) -> tuple[int, np.ndarray, float] | None:

@@ -23,7 +23,7 @@ from slicefarm.engine.center.mass import mass_match
 from slicefarm.engine.center.matching import BORNE_OUT, ROW_EVIDENCE, Facing, least_blur
 from slicefarm.engine.center.mirror import Match
 from slicefarm.engine.center.outline import by_outline
-from slicefarm.engine.center.review import Other, by_all_directions, by_harmonics
+from slicefarm.engine.center.review import Other, Review
 from slicefarm.engine.center.sharpness import MOST_PROJECTIONS, sharpest
 from slicefarm.engine.center.verdict import SURE_WITHIN, found, no_verdict, rival_of, uncontradicted, verdict
 from slicefarm.engine.center.views import Opposites, meeting_directions
@@ -31,6 +31,7 @@ from slicefarm.engine.chosen import ReadBand, reading_chosen
 from slicefarm.engine.flat_field import SHADED, FlatField, flat_field, least_beam, no_references
 from slicefarm.engine.full_turn import check_axis, is_stitched, refuse_if_full_turn
 from slicefarm.engine.medians import middle, running_median, scatter
+from slicefarm.model.engines import AsIn09
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.scan import BLOCK_ROWS, FrameKind, ScanSettings
 from slicefarm.model.sectors import CENTRED_WITHIN, late_flats, searched_first
@@ -72,8 +73,22 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     early, stands = _off_middle(settings, read_band, count) if count < settings.angles else (None, False)
     if early and stands:
         return early
-    search = _in_whole_scan(settings.chosen, reading_chosen(settings, read_band))
-    return early if early and not search.doubt and abs(early.center - search.center) <= SURE_WITHIN else search
+    settings, read_band = settings.chosen, reading_chosen(settings, read_band)
+    if not early:
+        return _in_whole_scan(settings, read_band)
+    if other := _reviewed(settings, read_band, early, is_doubted=False):
+        early = _overruled(early, other.center) if other.wins else _with_rival(early, other.center)
+    check_axis(settings, early.center)
+    return early
+
+
+def _overruled(search: CenterSearch, center: float) -> CenterSearch:
+    return found(center, f"a closer look gives it, and the boldest details suggest {search.center:.1f}")
+
+
+def _with_rival(search: CenterSearch, rival: float) -> CenterSearch:
+    reason = f"opposite views also match about column {rival:.1f}, as they may if the sample repeats itself"
+    return found(search.center, reason, search.spread, search.by_row)
 
 
 def _in_whole_scan(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
@@ -89,8 +104,7 @@ def _in_whole_scan(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     is_doubted = bool(search.doubt) or rival is not None
     other = None if is_settled else _reviewed(settings, read_band, search, is_doubted)
     if other and other.wins:
-        reason = f"a closer look gives it, and the boldest details suggest {search.center:.1f}"
-        search, rival = found(other.center, reason), None
+        search, rival = _overruled(search, other.center), None
     elif other:
         rival = other.center
     check_axis(settings, search.center)
@@ -98,8 +112,7 @@ def _in_whole_scan(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     if lopsided and not on_that_side and (search.doubt or not search.by_row):
         refuse_if_full_turn(settings, "at every angle the sample runs off one side of the detector only")
     if rival is not None and (search.by_row or not search.doubt):
-        reason = f"opposite views also match about column {rival:.1f}, as they may if the sample repeats itself"
-        return found(search.center, reason, search.spread, search.by_row)
+        return _with_rival(search, rival)
     if not (search.doubt or settings.is_full_turn or NEAR_EDGE < search.center / settings.columns < 1 - NEAR_EDGE):
         reason = "it is so near the edge that the two ends of half a turn may match there by chance"
         return found(search.center, reason, search.spread, search.by_row)
@@ -304,39 +317,37 @@ def _reviewed(
     settings: ScanSettings, read_band: ReadBand, search: CenterSearch, is_doubted: bool, count: int = 0
 ) -> Other | None:
     """Another centre, if a block of rows that agreed with the search's plainly shows it all through the scan."""
+    if isinstance(settings, AsIn09):
+        return None
     angles_deg = settings.angles_deg[: count or None]
     by_row = search.by_row or {settings.rows // 2: search.center}
     rows = _rows_of(settings, min(by_row, key=lambda row: (abs(by_row[row] - search.center), row)) // BLOCK_ROWS)
-    turned_deg = [angle - angles_deg[0] for angle in angles_deg]  # So that the directions are in the order of time.
-    directions, _ = meeting_directions(turned_deg, MANY_DIRECTIONS)
-    opposites = Opposites(turned_deg, directions, 2) if settings.is_full_turn else None
-    frames = sorted(opposites.frames) if opposites else _spread_over(range(len(angles_deg)), 2 * MOST_FRAMES)
+    review = Review(angles_deg, settings.is_full_turn)
     field = _field_of(
         settings, {kind: read_band(kind, some, rows) for kind, some in _exposures(settings).items()}, rows
     )
     group, lit = _lit_part(field, np.arange(len(rows)))
-    logarithms = field.logarithms(read_band("projections", frames, rows))[:, group, lit.start : lit.stop]
+    logarithms = field.logarithms(read_band("projections", review.frames, rows))[:, group, lit.start : lit.stop]
     shift = _shift(settings, rows.start + int(group.sum()) / len(group)) - lit.start
-    lines = _mean((tamed(logarithms) if opposites else logarithms).transpose(1, 0, 2)).astype(np.float64)
-    if opposites:
-        views = opposites.views(dict(zip(frames, lines, strict=True)))
-        other = by_all_directions(views, search.center + shift, is_doubted)
-    else:
-        other = by_harmonics(np.take(angles_deg, frames), lines, search.center + shift)
-    if other:
+    lines = _mean((tamed(logarithms) if settings.is_full_turn else logarithms).transpose(1, 0, 2))
+    if other := review.of(lines, search.center + shift, is_doubted):
         return other._replace(center=other.center - shift)
-    return _by_outlines(settings, read_band, search.center, count) if has_opaque_part(logarithms) else None
+    return _by_outlines(settings, read_band, search, count) if has_opaque_part(logarithms) else None
 
 
-def _by_outlines(settings: ScanSettings, read_band: ReadBand, center: float, count: int) -> Other | None:
-    """Another centre, if a search that ignores the inside of what is opaque is sure of it.
+def _by_outlines(settings: ScanSettings, read_band: ReadBand, first: CenterSearch, count: int) -> Other | None:
+    """Another centre, if a search that ignores the inside of what is opaque is sure of it. It overrules none.
 
     Views that lack the opaque part may pass for flats. So in a second try, every frame is kept."""
     directions = MANY_DIRECTIONS if settings.is_full_turn else FEW_DIRECTIONS
     for own in (settings, replace(settings, keep_bad_frames=True)):
         search, _, rival, _ = _search(own, read_band, directions, count=count, tame=True)
         if not search.doubt and rival is None:
-            return Other(search.center) if abs(search.center - center) > SURE_WITHIN else None
+            is_inner = NEAR_EDGE < search.center / settings.columns < 1 - NEAR_EDGE
+            is_only = not first.by_row and first.center == (settings.columns - 1) / 2
+            return (
+                Other(search.center, is_only) if is_inner and abs(search.center - first.center) > SURE_WITHIN else None
+            )
     return None
 
 

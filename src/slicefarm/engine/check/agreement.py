@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from slicefarm.engine.angles import between
+from slicefarm.engine.center.mirror import misfits_and_powers
 from slicefarm.engine.check.sinogram import binned
 from slicefarm.engine.medians import running_median
 from slicefarm.model.selection import turns as turns_of
@@ -39,6 +40,10 @@ _MOST_OVER_AIR = 8
 """So few bins may show only one part in so many of the stripes' variation."""
 _DETAILS = 24
 """So many of them fit across the view."""
+_LASTING, _AS_LASTING = 0.35, 0.75
+"""The least correlation of neighbours' grain, and the share of it that opposite views must have."""
+NEAR_MIDDLE = 0.15
+"""Of the width."""
 _BEAM_PATTERNS, _LEAST_MOVE = 2, 0.1
 """So many patterns that stand still are put down to the beam, and a change must match a move by so many bins."""
 
@@ -228,6 +233,28 @@ class Views:
             return None
         return bool(self.mirror_misfits([self.opposite], least_overlap)[0] < 1.5 * usual + self.variation / 20)
 
+    def has_mirrored_grain(self) -> bool | None:
+        """The same for the finest details that last from one view to the next, about an axis near the middle.
+
+        The beam's stripes are broader. None if those details are lost in the noise."""
+        bins = self._fine.shape[1]
+        size = max(2, round(bins * math.radians(self.step_deg) * 0.8))
+        if self.opposite is None or self.missed_deg.min() > 1.01 * self.step_deg or 40 * size > bins:
+            return None
+        apart = np.abs(np.mod(self.angles_deg - self.angles_deg[[0, self.opposite], None] + 180, 360) - 180)
+        ends = self._fine[np.argsort(apart, kind="stable")[:, :_NEAREST]]
+        shares = []
+        for lines in (ends - self._fine.mean(axis=0), ends):  # What stands still may be the sample's, or not.
+            grain = lines - _blurred(lines, 5 * size)
+            grain = grain.clip(*np.quantile(grain, [0.03, 0.97]))  # A white spot would outweigh it all.
+            one, other = (_blurred(some, size) for some in (grain[:, 1:], grain[:, :-1]))
+            if not (usual := 2 * (one * other).sum() / (one * one + other * other).sum()) > _LASTING:
+                return None
+            pairings = np.arange(round(bins * (1 - 2 * NEAR_MIDDLE)), round(bins * (1 + 2 * NEAR_MIDDLE)))
+            misfit, power = misfits_and_powers(grain[:, :1], size, pairings)
+            shares.append((1 - (misfit / power).min()) / usual)
+        return bool(max(shares) > _AS_LASTING)
+
     def halves_shift_together(self, steps: Steps) -> bool:
         """A stage that shakes moves the whole picture. Noise and layers seen aslant give each half its own shifts."""
         change = self.lines[steps.later] - self.lines[steps.earlier]
@@ -325,6 +352,15 @@ def _brisk(lines: np.ndarray) -> np.ndarray:
 
 def _variation(lines: np.ndarray) -> float:
     return 2 * float(levelled(lines - lines.mean(axis=0)).var())
+
+
+def _blurred(lines: np.ndarray, size: int) -> np.ndarray:
+    """By a running mean, twice. A slope runs on beyond the ends."""
+    lines = np.pad(lines, [(0, 0), (0, 0), (size + 1, size - 1)], "reflect", reflect_type="odd")
+    for _ in range(2):
+        sums = lines.cumsum(axis=2, dtype=float)
+        lines = (sums[..., size:] - sums[..., :-size]) / size
+    return lines
 
 
 def _smoothed(lines: np.ndarray) -> np.ndarray:

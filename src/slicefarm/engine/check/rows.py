@@ -7,9 +7,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from slicefarm.engine.center.extrapolating import without_reach
-from slicefarm.engine.center.matching import BORNE_OUT, ROW_EVIDENCE, Facing
+from slicefarm.engine.center.looks import tamed
+from slicefarm.engine.center.matching import BORNE_OUT, PRECISE, ROW_EVIDENCE, Facing
+from slicefarm.engine.center.review import Review
 from slicefarm.engine.center.rivals import is_near
-from slicefarm.engine.check.agreement import Views, starved_jump, starved_views
+from slicefarm.engine.check.agreement import NEAR_MIDDLE, Views, starved_jump, starved_views
 from slicefarm.engine.check.mixups import ends_like_the_flats, mixups_of
 from slicefarm.engine.check.order import Order
 from slicefarm.engine.check.placing import is_aslant, least_offset, weight_of
@@ -50,6 +52,8 @@ _DRIFTING = 0.25
 _CLEAR_OVERLAP = 0.95
 """A few directions of a half acquisition often match by chance, but not with this correlation."""
 _LEAST_OVERLAP = 0.3
+_ROWS_FOR_GRAIN = 4
+"""One row's grain fails to mirror by chance too often."""
 _MIRRORED = {"scale", "stretch", "unmirrored"}
 _SHORT_ARC_DEG = 7
 """A full turn in radians is less."""
@@ -116,6 +120,8 @@ def _by_views(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None) 
     opposites = {frame for choice in sinogram.opposites for frame in choice.frames}
     if angles_deg is None and opposites and opposites.issubset(used.tolist()):
         by_mass, by_mirror, by_turning, still = _mirror_centers(sinogram, by_mass)
+        if (own := by_turning or by_mirror or by_mass) and _is_contradicted(sinogram, own, bool(by_turning)):
+            by_mass, by_mirror, by_turning = None, replace(own, noise=settings.columns / 4), None
     axis = by_turning or by_mirror
     center, far_side = axis.center if axis and settings.center is None else settings.center, None
     if center is not None and is_one_sided(settings, center, sinogram.lit):
@@ -140,6 +146,9 @@ def _by_views(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None) 
     # A tilt makes opposite views cut other pores, which may be too faint for the tests above.
     is_plain = is_wide and far_side is None and not (still or is_aslant(settings.tilt_deg, settings.columns))
     is_mirrored = views.has_mirrored_details(_LEAST_OVERLAP) if is_plain else None
+    is_centred = not settings.is_full_turn if center is None else abs(center / settings.columns - 0.5) < NEAR_MIDDLE
+    if is_plain and is_centred and is_mirrored is not False and settings.slices >= _ROWS_FOR_GRAIN:
+        is_mirrored = is_mirrored if (by_grain := views.has_mirrored_grain()) is None else by_grain
     if is_mirrored is False and not (symptoms or by_mirror or by_turning):
         symptoms["unmirrored"] = 1
     if center is None and settings.is_full_turn and sinogram.projections < settings.angles:
@@ -279,6 +288,21 @@ def _mirror_centers(
     if by_mass and settings.is_full_turn and not facing.are_alike(by_mass.center, closely):
         by_mass = None  # The hollow of a tube that is wider than the view can pass for air.
     return by_mass, by_mirror, by_turning, bool(turning and facing.has_still_part(turning))
+
+
+def _is_contradicted(sinogram: Sinogram, estimate: Estimate, turns: bool) -> bool:
+    """By the search's review, which is worth its time only if the estimate may become advice."""
+    settings = sinogram.settings
+    if sinogram.projections < settings.angles or sinogram.absent:
+        return False
+    if settings.center is not None and abs(estimate.center - settings.center) < 1:
+        return False
+    if turns and not settings.is_full_turn and estimate.noise < PRECISE:
+        return False
+    review = Review(settings.angles_deg, settings.is_full_turn)
+    lines = -sinogram.lines[review.frames]
+    center = (estimate.center - sinogram.column(0)) / sinogram.bin
+    return bool(review.of(tamed(lines) if settings.is_full_turn else lines, center))
 
 
 def _judge_moments(

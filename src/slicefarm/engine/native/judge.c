@@ -81,7 +81,8 @@ static bool is_blocked(const Reading *line, const History *past, Step change) {
         is_open |= step < steady;
         edges += step >= steady && step < DARKER && step < .8f * change.most;
     }
-    return is_hidden && is_open && edges <= 2;
+    const float at_an_end = higher(line->means[0] - past->last[0], line->means[PARTS - 1] - past->last[PARTS - 1]);
+    return is_hidden && is_open && edges <= 2 && at_an_end > least; /* A wide foil flashes up in the middle. */
 }
 
 /* The whole line is as even and as bright as a flat. */

@@ -1,0 +1,36 @@
+# Sheets, furnaces and opaque inclusions got a wrong centre, often with no doubt
+
+Admitted in the manual, and shown by a model testing the inputs from outside.
+
+**How it showed.** A half acquisition of a few parallel sheets was centred up to 290 columns off. A faint sample in a furnace got the tube's middle, even where the doubt named the right centre. The report advised the same centres.
+
+**Cause.** Matching rewards what mirrors, and the boldest views decide. Sheets that are edge on mirror about many columns, and so does anything that stands still. Nothing asked whether a centre leaves only noise.
+
+**Fix.** `center/review.py` reads one block from all over the scan, and takes out each column's mean. In a full turn, it compares what 48 directions leave unexplained with the noise.
+In half a turn it uses the conditions of Helgason and Ludwig, which need no opposite views. A centre that is not contradicted keeps its value to the last bit, and one that is changed has a doubt.
+The report drops a row's centre that the review contradicts. Scans of `fourier-8` get no review.
+
+| 1,480 hard scans, of seeds that nothing was tuned to (from 5000) | 0.9.0 | Now |
+|---|---|---|
+TABLE
+
+They are the families of `experiments.centers.hidden` and `drifting`, and the sound scans of `experiments.checks`. No right centre moved.
+Of 393 bands and crops of the tooth and the pin, one centre changed, from 6.3 columns off to 0.3.
+
+## Failed attempts
+
+- The first two moments alone left errors of 2 to 14 columns. All waves, within the columns that the sample sweeps, leave about a tenth of a column.
+- Giving each direction the same say lost the few in which the overlap shows anything.
+- An even sample that wobbles in a drifting beam mirrors about any column. That spoiled 5 of 1,240 scans, so a new centre must be borne out by details.
+
+## What a model testing the fix from outside found
+
+- Three flats among the projections made the review overrule a right centre. It now drops projections whose mass is odd, abstains beside anything opaque, and needs a fit to within the noise.
+- The search that ignores the inside of opaque parts overruled right centres, by up to 194 columns. It now gives only a doubt, unless no centre was found at all.
+- Scans that 0.9.0 had accepted got the new centre.
+
+**Cost.** A search of those scans takes about a fifth longer, and reads one more block of up to 192 projections. Of 744 centres that are 4 columns off, the report names 464, where it named 474. Its false advice fell from 10 to 3.
+
+**Still open.** Half a turn of a sample that is wider than the view has only its seam, and gets no review. A doubted centre is still used, since most are right and a sound scan must not be refused.
+
+**Tests.** `tests/engine/test_review.py`. The open cases are in `tests/known_issues/test_centres.py` and `test_science.py`.

@@ -1,0 +1,50 @@
+"""Faults whose signs are near the noise are named, and sound scans that resemble them are not."""
+
+import pytest
+from msgspec.structs import replace
+
+from experiments.checks import order
+from experiments.checks.awkward import porous
+from experiments.checks.mixups import SOUND, Case
+from experiments.checks.scans import FAULTY, GOOD, random_scan
+from tests.engine.test_bad_frames import scan
+from tests.engine.test_check import codes, report
+
+
+@pytest.mark.parametrize(("fault", "attenuation"), [("a full turn declared as half", 7), ("sorted by name", 9)])
+def test_wrong_angles_are_a_finding_behind_a_wide_dense_sample(fault, attenuation):
+    dense = GOOD["wide"](random_scan(0)).but(counts=18_000, attenuation=attenuation)
+    assert (codes(report(FAULTY[fault][0](dense))), codes(report(dense))) == (["motion"], [])
+
+
+@pytest.mark.parametrize(
+    ("fault", "seed"),
+    [("shuffled", 15), ("sorted by name", 15), ("a full turn declared as half", 15), ("passes, declared in order", 1)],
+)
+def test_wrong_angles_are_a_finding_in_one_row_of_a_faint_wide_sample(fault, seed):
+    sound = order.wide(seed).but(rows=1)
+    assert (codes(report(order.FAULTS[fault](sound))), codes(report(sound))) == (["motion"], [])
+
+
+@pytest.mark.parametrize(
+    ("name", "seed"),
+    [("no sample, flickering beam", 0), ("a swaying beam, in order", 6), ("sheets, wide full turn", 3), ("faint", 1)],
+)
+def test_a_beam_or_a_sample_that_repeats_itself_is_not_out_of_order(name, seed):
+    assert order.trial(name, seed) == (False, False)
+
+
+@pytest.mark.parametrize(("seed", "tilt_deg", "drift"), [(1, 3.14, 0), (706, 2, 0.2)])
+def test_the_tilt_of_a_wide_porous_sample_is_a_finding_near_the_noise_and_in_a_falling_beam(seed, tilt_deg, drift):
+    assert codes(report(porous(random_scan(seed), tilt_deg, size=1.5).but(drift=drift))) == ["unmirrored"]
+
+
+@pytest.mark.parametrize("view", [0, -1])
+def test_a_scans_only_flat_is_doubted_if_it_is_a_projection(view):
+    settings, frames = scan(rows=4)
+    [finding] = report(Case(replace(settings, flats=1), frames | {"flats": frames["projections"][[view]]})).findings
+    assert finding.code == "not_transmission" and "show the sample" in finding.detail
+
+
+def test_sound_flats_in_a_beam_that_has_settled_are_not_doubted():
+    assert codes(report(SOUND["a beam that settled"](1002))) == []

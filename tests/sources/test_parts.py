@@ -193,7 +193,7 @@ def test_a_table_with_as_many_values_as_the_stack_has_frames_is_not_taken_for_th
 def test_a_selected_time_step_is_not_turned_against_the_others(h5, as_a_list, turns_on, step):
     degrees = np.arange(120) * 1.5 + 180 * turns_on * np.arange(4)[:, None]
     pictured(h5, degrees, 120, as_a_list)
-    if as_a_list and turns_on and step == 1:
+    if turns_on and step == 1:
         with pytest.raises(Problem, match="the stage turned on"):
             Read(h5, select=f"axis0={step}", flat_value=9000)
     else:

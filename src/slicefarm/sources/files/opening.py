@@ -51,12 +51,12 @@ def open_scan(path: Path, choices: Choices) -> Iterator[FileScan]:
             if (step := selection.later_time_step()) and not (choices.angle_range or choices.angles):
                 own = contents.angles()
                 if not own or len(own.values) < 2 * scan.settings.angles:
-                    _place_among_time_steps(scan, path, choices, *step)
+                    _check_among_time_steps(scan, path, choices, *step)
         yield scan
 
 
-def _place_among_time_steps(scan: FileScan, path: Path, choices: Choices, others: str, number: int) -> None:
-    """A time step's own frames cannot show where the stage stood. So it gets its angles in the series of them all."""
+def _check_among_time_steps(scan: FileScan, path: Path, choices: Choices, others: str, number: int) -> None:
+    """A time step's own frames cannot show where the stage stood. Its angles must be those in the series of all."""
     every = replace(choices, select=others, window=scan.settings.angles, turn=None, **dict.fromkeys(NOT_FOR_SERIES))
     try:
         with open_scan(path, every) as series:
@@ -69,7 +69,11 @@ def _place_among_time_steps(scan: FileScan, path: Path, choices: Choices, others
         return
     off_deg = np.abs((np.subtract(volume.settings.angles_deg, scan.settings.angles_deg) + 180) % 360 - 180)
     if is_the_same and off_deg.min() > abs(series.settings.angle_step_deg or 0) / 2:
-        scan.settings = replace(scan.settings, angles_deg=volume.settings.angles_deg)
+        going_on, again = (f"{it.settings.angles_deg[0]:.9g} {it.settings.angles_deg[-1]:.9g}" for it in (volume, scan))
+        raise invalid(
+            "The selected frames carry on from those before them, but the file has the angles of only one part. If "
+            f"the stage turned on, give --angle-range {going_on}. If it began again, give --angle-range {again}."
+        )
 
 
 class Opening:

@@ -13,6 +13,7 @@ other, and nodes of 0.9.0 honour it. The client sends no token with any link, an
 
 **The links in redirects, and those of 0.9.0,** have no token, since one for each would make every read write to the ledger. They are revoked by their
 signatures instead, and each node reads that one list while such links are in use. A picture's link is always the same, so after a revocation the operator gets a successor.
+A model testing this got a fresh link for a revoked one, from a store that could not reach the ledger and sent the reader on. A store now passes on the very same link, and signs none.
 One token for all redirects lost: revoking it would fail every export under way, and stores of 0.9.0 would charge those reads to a group.
 
 **A failed attempt.** At first a restore ended these links, as it ends every token. But those of 0.9.0 outlast a restore. So a link now works unless it is

@@ -11,6 +11,7 @@ from unittest.mock import AsyncMock, Mock
 import aiohttp
 import psutil
 import pytest
+import requests
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
@@ -68,6 +69,20 @@ def test_the_operators_links_in_redirects_and_from_0_9_0_can_be_revoked_by_their
         succeeds("revoke", scan.name.partition("/")[0], *leaked, "--cluster", farm.file)
         assert {answer(url).status_code for url in leaked} == {401}
     assert {answer(url).status_code for url in (other, sent_to("/slices/0"), sent_to("/region"))} == {200}
+
+
+def test_a_store_without_the_ledger_trades_no_revoked_link_for_another(start_farm):
+    def traded():
+        return requests.get(leaked, allow_redirects=False, timeout=60).headers.get("Location")
+
+    (farm := start_farm(stores=2, coordinators=1)).run(scan := random_scan())
+    leaked = farm.ask("GET", f"{scan_path(scan.name)}/slices/0", allow_redirects=False).headers["Location"]
+    succeeds("revoke", scan.name.partition("/")[0], leaked, "--cluster", farm.file)
+    assert answer(leaked).status_code == 401
+    farm.kill("ledger-0")
+    onward = eventually(traded)
+    farm.restart("ledger-0")
+    assert answer(onward).status_code == 401
 
 
 def test_viewers_are_sent_elsewhere_while_a_viewing_process_is_paused(start_farm):

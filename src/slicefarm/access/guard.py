@@ -76,7 +76,7 @@ class Guard:
             raise unauthorized()
         request[BIND] = lambda url: self._bound(url, key, holder)
         response = await (self._within_limits(holder, request, handler) if holder else handler(request))
-        if location := response.headers.get("Location"):
+        if (location := response.headers.get("Location")) and not request.path.startswith("/links/"):
             if not holder and "signature" not in request.match_info:
                 with contextlib.suppress(Problem):  # The store decides.
                     await self._register.read_ended_links()

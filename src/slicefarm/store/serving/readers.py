@@ -15,6 +15,7 @@ import time
 from collections import OrderedDict, defaultdict
 from collections.abc import Awaitable, Callable
 from typing import Protocol, TypeVar
+from urllib.parse import urlencode
 
 import msgspec
 import numpy as np
@@ -30,7 +31,6 @@ from slicefarm.blobs.protocol import Link, Priority
 from slicefarm.blobs.slices import unpack_slice
 from slicefarm.blobs.strips import NPY_HEADER_BYTES, STRIP_PIXELS
 from slicefarm.model.config import ClusterConfig
-from slicefarm.model.credentials import Credentials, LinkKey
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.allowance import Allowance
 from slicefarm.net.connections import size_of
@@ -110,7 +110,6 @@ class ReaderService:
         self._step = step
         self._archive, self._parts, self._require_kept = archive, parts, require_kept
         self._config, self._disk, self._previews, self._pool = config, disk, previews, pool
-        self._links = LinkKey(config.keys.link_key) if config.keys else Credentials(config.secret).links
         self._allowance, self._pictures = Allowance(), (Allowance(), Allowance(huge_limit_bytes()))
         self._reductions = Previews(_REDUCED_BYTES)
         self._reducing = defaultdict[tuple[BlobSource, bool], asyncio.Lock](asyncio.Lock)
@@ -125,6 +124,8 @@ class ReaderService:
 
     async def _get(self, request: web.Request) -> web.StreamResponse:
         link = Link.from_text(request.match_info["link"])
+        if (here := request.query.get("at", "")) in link.holders:
+            link = msgspec.structs.replace(link, holders=link.holders[link.holders.index(here) :])
         self._tally.reads += 1
         try:
             await self._require_kept(link.scan_id)
@@ -132,12 +133,12 @@ class ReaderService:
         except Problem as problem:
             if problem.code != "unavailable":
                 raise
-            return self._send_elsewhere(link, f" {problem}")
+            return self._send_elsewhere(request, link, f" {problem}")
         owner = request.get(GROUP) or link.scan_id  # The operator reads for every group.
         size_bytes = _STRIP_BYTES if link.packed_with is None else 2 * PIECE_BYTES + READ_BYTES
         size_bytes = max(size_bytes, 4 * (link.size or 0) ** 2)  # A reduced picture is held whole.
         if not self._allowance.admits(owner, size_bytes):
-            return self._send_elsewhere(link)
+            return self._send_elsewhere(request, link)
         with self._allowance.holding(owner, size_bytes) as hold:
             response = Streamed(headers={"Content-Type": "application/octet-stream", **link.headers})
             source, opening, run = await self._source(link)
@@ -147,7 +148,7 @@ class ReaderService:
                         await self._answer(request, response, Copy(link, source, read_at), run, owner)
             except NoCopyError as error:
                 if not response.prepared:
-                    return self._send_elsewhere(link, self._archive_fault(link, error))
+                    return self._send_elsewhere(request, link, self._archive_fault(link, error))
                 response.force_close()  # The reader gets too few bytes, never wrong ones.
             except Problem:
                 if not response.prepared:
@@ -258,12 +259,12 @@ class ReaderService:
             reason = "it does not answer" if isinstance(cause, TimeoutError) else cause.strerror
         return f" If the scan is archived, its file in the archive cannot be read ({reason}). Check archive_dir."
 
-    def _send_elsewhere(self, link: Link, cause: str = "") -> web.Response:
-        onward = msgspec.structs.replace(link, holders=[it for it in link.holders[1:] if it in self._config.membership])
-        if not onward.holders:
+    def _send_elsewhere(self, request: web.Request, link: Link, cause: str = "") -> web.Response:
+        """With the same signature, so that both end together."""
+        if not (others := [it for it in link.holders[1:] if it in self._config.membership and it != link.holders[0]]):
             raise unavailable(f"No store could serve this just now.{cause}")
-        url = self._config.url(self._config.membership[onward.holders[0]], "tier")
-        return web.Response(status=307, headers={"Location": url + onward.path(self._links)})
+        url = self._config.url(self._config.membership[others[0]], "tier")
+        return web.Response(status=307, headers={"Location": f"{url}{request.path}?{urlencode({'at': others[0]})}"})
 
 
 def _is_reduced(link: Link, index: Index) -> bool:

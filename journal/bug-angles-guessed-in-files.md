@@ -13,11 +13,13 @@ The project admitted the first two (A27). Models that tested input files from ou
 | A series that began after 100,000 degrees was refused | Its start kept all the turns | They are left out, as with measured angles |
 | So was one with an invalid NXtomo frame | Its windows counted only valid frames | One that has used up its angle keeps its place |
 
-**A wrong guess.** The time step at first took the series' angles. A model testing that fix made two heights of a leaning rod, which have the very frames of a stage that turns on, and got turned slices. The file can be read both ways, so the refusal gives both ranges.
+**A wrong guess.** The time step at first took the series' angles. A model testing that fix made two heights of a leaning rod, which have the very frames of a stage that turns on, and got turned slices. The file can be read both ways, so the refusal gives both ranges. That model's script counts the refusal as a fault too.
+It also found that a mosaic's motors passed for rows and columns, and that an invalid first or last frame still cost a volume. Both are mended.
 
 **Failed attempts** for the first angle. Refusing every wide first step had refused sound files. Distances between running sums of the rows were too noisy. With 16 bins and a margin of two, 39% of 3,000 made-up cases were caught.
-With 64 bins, it catches 1,091 of the 1,209 in which the wrong view differs by more than the noise. It also refuses 164 of 3,000 sound files with such a first step, which then need `--trust-angles`. So the expected failure stays.
+With 64 bins it refused 164 of 3,000 sound files with such a first step, and a model testing it met one. Allowing for a sample that speeds up, it catches 972 of the 1,209 in which the wrong view differs by more than the noise.
+It still refuses 97 of the sound ones, 18 of them with steps of a degree or less. The same cases guided these changes. Such files need `--trust-angles`. So the expected failure stays.
 
 **Cost.** A later time step with one step's plan opens the whole file too. A series with measured angles exports its frames one volume at a time.
 
-**Tests.** The last eight in `tests/sources/test_parts.py`, and the last in `tests/export/test_series.py`.
+**Tests.** The second half of `tests/sources/test_parts.py`, and the last in `tests/export/test_series.py`.

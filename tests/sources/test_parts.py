@@ -202,10 +202,11 @@ def test_a_selected_time_step_is_not_turned_against_the_others(h5, as_a_list, tu
 
 
 @pytest.mark.parametrize("choices", [{"window": 120}, {"select": "axis0=1"}])
-def test_one_time_steps_list_is_not_used_for_a_stage_that_goes_back_and_forth(h5, choices):
+@pytest.mark.parametrize("as_a_list", [True, False])
+def test_one_time_steps_plan_is_not_used_for_a_stage_that_goes_back_and_forth(h5, choices, as_a_list):
     there = np.arange(120) * 1.5
     with pytest.raises(Problem, match="went back and forth"):
-        Read(pictured(h5, np.array([there, there[::-1]] * 2), 120, True), flat_value=9000, **choices)
+        Read(pictured(h5, np.array([there, there[::-1]] * 2), 120, as_a_list), flat_value=9000, **choices)
 
 
 def test_a_series_keeps_angles_that_are_a_little_uneven(h5):
@@ -257,10 +258,15 @@ def test_the_order_that_imagej_states_is_followed(tmp_path):
 
 
 @pytest.mark.parametrize("is_retaken", [False, True])
-def test_an_invalid_frame_keeps_its_place_in_a_series_unless_it_was_taken_again(h5, is_retaken):
-    taken = np.r_[0:17, 17 - is_retaken : 36]
-    keys = np.where(np.arange(len(taken)) == 16, 3, 0)
-    found = Read(
-        nxtomo(h5, data=numbered(36)[taken], image_key=keys, angles=(taken * 15.0, "deg")), window=12, flat_value=99
-    )
-    np.testing.assert_array_equal(found.projections, numbered(36) * ((np.arange(36) != 16) | is_retaken)[:, None, None])
+@pytest.mark.parametrize("bad", [0, 16, 35])
+def test_an_invalid_frame_keeps_its_place_in_a_series_unless_it_was_taken_again(h5, is_retaken, bad):
+    taken = np.r_[0 : bad + 1, bad + 1 - is_retaken : 36]
+    nxtomo(h5, data=numbered(36)[taken], image_key=3 * (np.arange(len(taken)) == bad), angles=(taken * 15.0, "deg"))
+    found = Read(h5, window=12, flat_value=99).projections
+    np.testing.assert_array_equal(found, numbered(36) * ((np.arange(36) != bad) | is_retaken)[:, None, None])
+
+
+def test_the_motors_of_a_mosaic_are_not_taken_for_its_rows_and_columns(h5):
+    with h5py.File(dxchange(h5, data=numbered(48).reshape(2, 2, 12, 5, 7)), "a") as file:
+        file["exchange"].attrs["axes"] = ["y_translation", "x_translation", "rotation_angle", ".", "."]
+    np.testing.assert_array_equal(Read(h5, select="axis0=0,axis1=1").projections, numbered(48)[12:24])

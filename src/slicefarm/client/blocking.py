@@ -27,10 +27,11 @@ _open = set["Client"]()
 
 
 @atexit.register
-def _close_all() -> None:
-    """A loop that still runs while Python shuts down can crash it."""
+def _end_threads() -> None:
+    """A loop that runs while Python shuts down can crash it. Later handlers' calls run it in their own thread."""
     for client in _open.copy():
-        client.close()
+        client._end_thread()
+        client._is_exiting = True
 
 
 def blocking(
@@ -60,6 +61,7 @@ class Client:
         self._loop, self._process = uvloop.new_event_loop(), os.getpid()
         self._closing, self._is_closed = threading.RLock(), False
         """Whatever is given to the loop before it is closed, under this lock, runs or is cancelled."""
+        self._is_exiting = False
         self._thread = threading.Thread(target=self._loop.run_forever, name="slicefarm-client", daemon=True)
         self._thread.start()
         try:
@@ -89,7 +91,7 @@ class Client:
             was_closed, self._is_closed = self._is_closed, True
         if not was_closed:
             _open.discard(self)
-            asyncio.run_coroutine_threadsafe(self._disconnect(), self._loop).result()
+            self._result(asyncio.run_coroutine_threadsafe(self._disconnect(), self._loop))
             self._stop_loop()
 
     open = blocking(AsyncClient.open)
@@ -175,12 +177,12 @@ class Client:
             work.close()
             raise
         try:
-            return future.result()
+            return self._result(future)
         except BaseException:
             # After Ctrl-C, the request must not go on with its buffers.
             if not future.done() and future.cancel() and (over := self._start(until_over)):
                 with contextlib.suppress(CancelledError):
-                    over.result()
+                    self._result(over)
             raise
 
     def _start(self, work: Callable[[], Coroutine[Any, Any, T]]) -> Future[T] | None:
@@ -198,7 +200,17 @@ class Client:
         await asyncio.gather(*calls, return_exceptions=True)
         await self._client.close()
 
+    def _result(self, future: Future[T]) -> T:
+        if self._is_exiting:
+            with self._closing:
+                return self._loop.run_until_complete(asyncio.wrap_future(future, loop=self._loop))
+        return future.result()
+
+    def _end_thread(self) -> None:
+        if self._thread.is_alive():
+            self._loop.call_soon_threadsafe(self._loop.stop)
+            self._thread.join()
+
     def _stop_loop(self) -> None:
-        self._loop.call_soon_threadsafe(self._loop.stop)
-        self._thread.join()
+        self._end_thread()
         self._loop.close()

@@ -123,7 +123,9 @@ class Angles:
             f"The file's rotation has {count} angles for {len(steps)} projections, so the stage may have turned on or "
             "begun again. If it turned on, give the first and last angle with --angle-range. If not, give --angles."
         )
-        return [going_on.taken("", doubt * (len(steps) >= 2 * count)), again]
+        swinging = read(np.where(steps // count % 2, ~steps.astype(int), steps) % count)
+        objection = _not_begun_again("The file's rotation", "went back and forth")
+        return [going_on.taken("", doubt * (len(steps) >= 2 * count)), again, replace(swinging, objection=objection)]
 
     def _plans_in(self, values: Degrees, name: str) -> list[Degrees]:
         places = places_of(self._ids, self._stored, len(values))
@@ -164,10 +166,7 @@ class Angles:
             is_odd, there_and_back = one.places // length % 2, one.degrees.min() + one.degrees.max() - one.degrees
             ways = {"turned on": one.degrees + 180, "went back and forth": there_and_back}
             for way, degrees in ways.items():
-                objection = (
-                    f"{angles.name} {OF_ONE_STEP}, but the frames show that the stage {way}. Give those of all the "
-                    "scan's projections with --angles."
-                )
+                objection = _not_begun_again(angles.name, way)
                 rivals.append(replace(one, degrees=np.where(is_odd, degrees, one.degrees), objection=objection))
         return again + rivals
 
@@ -341,6 +340,11 @@ class Angles:
             )
             raise invalid(f"{doubt} Give one angle for each projection in the file with --angles.")
         return places
+
+
+def _not_begun_again(name: str, way: str) -> str:
+    advice = "Give those of all the scan's projections with --angles."
+    return f"{name} {OF_ONE_STEP}, but the frames show that the stage {way}. {advice}"
 
 
 def _are_whole_turns(degrees: Degrees) -> bool:

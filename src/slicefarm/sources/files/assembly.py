@@ -149,8 +149,9 @@ def assemble(
     in_the_file = np.flatnonzero(is_projection)[present if len(reading.places) == len(present) else written]
     if choices.window:
         degrees, marked = reading.degrees[as_taken], contents.invalid_before(in_the_file[as_taken])
-        numbers = counting_invalid_frames(degrees, np.sort(reading.places), marked)
-        planned = int(reading.planned + numbers[-1] - reading.places.max())
+        leading, trailing = contents.invalid_ends()
+        numbers = leading + counting_invalid_frames(degrees, np.sort(reading.places), marked)
+        planned = int(reading.planned + numbers[-1] - reading.places.max()) + trailing
         series, places, measured_deg = as_series(degrees, numbers, planned, choices, notes)
         series |= recorded_steps(own.series or {}, choices, places)
     elif is_picking:

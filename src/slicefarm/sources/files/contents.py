@@ -175,6 +175,10 @@ class Contents:
         """For each of these, how many earlier frames are marked invalid."""
         return np.zeros_like(projections)
 
+    def invalid_ends(self) -> tuple[int, int]:
+        """How many of the first and of the last planned projections are marked invalid."""
+        return 0, 0
+
     def lists_every_frame(self, angles: AngleList) -> bool:
         """Whether the format says that this list of its own has an angle for each of those frames."""
         return False

@@ -69,7 +69,9 @@ def begins_with_a_usual_step(projections: list[Frame], reading: Reading) -> bool
     far = round(steps[0] / steps[1:].mean())
     (first, *near), (_, *apart) = (np.square(coarse[by:] - coarse[:-by]).sum(axis=(1, 2)) for by in (1, far))
     shows = 1.5 * np.mean(near[:3]) < np.mean(apart[:3])
-    return bool(shows and first**2 < near[0] * apart[0])
+    # A sample that speeds up across the view may have been slower before.
+    slowest = min(apart[0] ** 0.5, np.polyval(np.polyfit(range(4), np.sqrt(apart[:4]), 1), -far))
+    return bool(shows and first**2 < near[0] * apart[0] and _CLEARLY * first**0.5 < slowest)
 
 
 def _lines(frame: Frame) -> np.ndarray:

@@ -67,7 +67,8 @@ def _sides_of(dataset: h5py.Dataset) -> tuple[int, ...]:
         frame, row, column = ([k for k, name in enumerate(names) if axis.fullmatch(name.strip())] for axis in _LABELS)
         if len(names) == len(axes) > 2 and len(frame) == 1:
             # NeXus calls the last two axes x and y, although its files store rows first.
-            if len(row) == len(column) == 1:
+            may_be_motors = len(axes) > 3 and any(re.match("[xy]_(?!pixel)", name.strip()) for name in names)
+            if len(row) == len(column) == 1 and not may_be_motors:
                 return (*row, *column) if any(labels is some for some in own) else tuple(sorted(row + column))
             return tuple(axis for axis in axes if axis != frame[0])[-2:]
     return tuple(axes[-2:])

@@ -80,6 +80,22 @@ class KeyedFrames(Contents):
         counts = np.cumsum(self._keys == _INVALID)[self._keys == _KEYS["projections"]]
         return np.asarray(counts.take(projections, mode="clip"))
 
+    def invalid_ends(self) -> tuple[int, int]:
+        own, marked = np.flatnonzero(self._keys == _KEYS["projections"]), {*np.flatnonzero(self._keys == _INVALID)}
+        if len(own) < 2 or marked.isdisjoint([own[0] - 1, own[-1] + 1]):
+            return 0, 0
+        if not (angles := self.angles()) or len(values := angles.values) != len(self._keys):
+            return 0, 0
+        step = np.median(np.diff(values[own]))
+
+        def beyond(at: int, way: int) -> int:
+            count = 0
+            while at + way in marked and abs(values[at + way] - values[at] - way * step) < abs(step) / 2:
+                at, count = at + way, count + 1
+            return count
+
+        return beyond(own[0], -1), beyond(own[-1], 1)
+
     def lists_every_frame(self, angles: AngleList) -> bool:
         count = len(angles.values)
         return bool(self._keys.any()) and count in (len(self._keys), self._stored) and count != (self._keys == 0).sum()

@@ -1,0 +1,33 @@
+# Leads on copies and recovery
+
+Models that tested 0.9.0 from outside left these without a script. *Read* means that nothing was run for it.
+
+| Lead | Outcome |
+|---|---|
+| Slices on one machine stop their scan | [Fixed](bug-both-copies-on-one-machine.md) |
+| A full second rack costs the third copies | [Fixed](bug-drained-rack-costs-third-copies.md) |
+| Two drafts get the same room | [Reproduced and fixed](bug-two-drafts-in-one-room.md) |
+| Each survey audits the scans that have no room for third copies | [Fixed](bug-audits-repeat-while-a-rack-is-full.md) |
+| A store that is often restarted never scrubs its last scans | True. Each pass now has a random order (`tests/store/test_scrubbing.py`) |
+| With three racks, writes never fall back to the third | [Fixed](bug-third-rack-stops-the-fallback.md) |
+| The races of cancelled series and shared machines never showed under faults | The checker [now draws them](../docs/checker.md#misplaced-copies) |
+| A deletion is in doubt after a lost rack, or on two bad disks | Seeds 101 and 104 now pass. [Two old disks cannot be helped](bug-deleted-scan-stays-on-two-old-disks.md) |
+| Slices from damaged scratch files are called lost, or a failed write reads back as older sums | Read. [Checksums in memory](bug-damaged-scratch.md) stop both before a slice is made |
+| "Archiving is held up" after the restore of a partly archived series | Read. [A running series is no longer archived in part](bug-restored-series-called-unreachable.md) |
+| A rebuilt series lists no gaps, and a second `rebuild` prints the first one's result | [Fixed](bug-rebuild-misses-details.md) |
+| A takeover during `rebuild` invents volumes | [Fixed](bug-rebuild-invents-volumes.md) |
+| `leave` counts a standby that is out of reach | [Reproduced and fixed](bug-leader-leaves-for-a-standby-out-of-reach.md) |
+| A store that was down cannot find coordinators that have all been replaced | Read. It now learns the members from the ledger |
+| A large etcd ledger cannot be backed up | [Fixed](bug-large-ledger-cannot-be-backed-up.md) |
+| A re-run with archived flats is charged for all its frames | [Fixed](bug-slow-archive-counts-as-quick.md) |
+| Errors of `O_DIRECT` | [Reproduced and fixed](bug-direct-writes-to-large-sectors.md) |
+| Health says that any rack may fail, although only the stores have racks | True, and meant. The manual now says that a node without a rack is taken to be in none |
+| Archived scans that were unreadable are checked without pacing | Read, and left so. Pacing would keep them unreachable for hours. The manual now says it |
+| The identity object gets a new version every few seconds | Read, and left so. Its mark is what tells a clone from the original |
+| Each Slurm job that ends leaves `worker_down` | Not tried |
+| A trial's nodes report to a real coordinator that had joined | **Open**, and only read. A copied ledger has that node's address, and the trial has the secret. The manual now warns of it |
+| A standby that reads ahead logs a false alarm if a scan is deleted meanwhile | **Open**, and only read. It is one line in a log |
+| `slicefarm rerun` has no flag for the `deadline_s` that its refusal advises | **Open.** The HTTP interface takes it |
+| An upgraded scan keeps its old manifest in the archive | Not tried. It costs a small file |
+| A status took 5.5 s after a store died during a scan of 100,000 frames | Not tried |
+| A rack with read-only or hung disks, sectors during a rack's outage, and NFS | Not tried |

@@ -12,6 +12,9 @@ So were a series', and finishing one at the length that its status gave did the 
 Sparing the orphans instead would have kept them with no way back, since an ended scan's records never change. Archiving would also have erased them.
 The other ways to end were read, and lose nothing. A stall drops only the rivals of recorded frames, a scan fails only once it has all its frames, and a deletion is meant to erase them.
 
-**Cost.** Between a restore and the first complete `rebuild`, those two requests get 503 for such a scan while a store of the tier is down and not drained.
+A model that tested the fix from outside found two holes. It did not ask stores that had joined again after the backup, whose frames were then dropped.
+And it did without an archive that was away, or was begun after the backup, so `finish` cut an archived series short for good. It now looks wherever `rebuild` does, and refuses on any doubt.
 
-**Test.** `test_ending_it_costs_no_frame_that_was_saved_after_the_backup` in `tests/system/test_clearing.py`.
+**Cost.** Between a restore and the first complete `rebuild`, those two requests get 503 for such a scan while a store or the archive is away, or one of its frames is in doubt.
+
+**Test.** `test_ending_it_costs_no_frame_that_was_saved_after_the_backup` and the next two in `tests/system/test_clearing.py`.

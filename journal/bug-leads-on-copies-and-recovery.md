@@ -27,7 +27,7 @@ Models that tested 0.9.0 from outside left these without a script. *Read* means 
 | Each Slurm job that ends leaves `worker_down` | Not tried |
 | A trial's nodes report to a real coordinator that had joined | **Open**, and only read. A copied ledger has that node's address, and the trial has the secret. The manual now warns of it |
 | A standby that reads ahead logs a false alarm if a scan is deleted meanwhile | **Open**, and only read. It is one line in a log |
-| `slicefarm rerun` has no flag for the `deadline_s` that its refusal advises | **Open.** The HTTP interface takes it |
+| `slicefarm rerun` has no flag for the `deadline_s` that its refusal advises | Read. That command always asks for the longest, and then gets other advice |
 | An upgraded scan keeps its old manifest in the archive | Not tried. It costs a small file |
 | A status took 5.5 s after a store died during a scan of 100,000 frames | Not tried |
 | A rack with read-only or hung disks, sectors during a rack's outage, and NFS | Not tried |

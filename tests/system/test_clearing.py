@@ -8,7 +8,9 @@ from tests.system import test_series as many
 from tests.system.commands import succeeds
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import random_scan
+from tests.system.test_drains import urls_of
 from tests.system.test_rebuilding import lose_ledger, running
+from tests.system.test_retention import archived
 from tests.waiting import eventually
 
 
@@ -77,6 +79,47 @@ def test_ending_it_costs_no_frame_that_was_saved_after_the_backup(tmp_path, endi
         at_rest(farm)
         succeeds("rebuild", "--cluster", farm.file)
         assert all(has_projection(farm, scan, index) for index in range(30))
+
+
+def test_it_is_not_cancelled_while_stores_that_the_ledger_shuts_out_have_its_frames(tmp_path):
+    scan, rejoined = random_scan(angles=40), ["store-2", "store-3"]
+    with running(folder := tmp_path / "farm", coordinators=1, stores=4) as farm:
+        many.begin(farm, scan)
+        succeeds("leave", *rejoined, "--cluster", farm.file)
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        succeeds("join", *rejoined, "--config", folder / "config.toml")
+        farm.ingest = urls_of(farm, *rejoined)
+        for store in ("store-0", "store-1"):
+            farm.kill(store)
+        many.send(farm, scan, range(5))
+
+    lose_ledger(folder, backup)
+    with running(folder, coordinators=1, stores=4) as farm:
+        assert farm.http.post(f"{farm.endpoints[0]}{scan_path(scan.name)}/cancel").status_code == 503
+        succeeds("rebuild", "--cluster", farm.file)
+        assert farm.ask("POST", f"{scan_path(scan.name)}/cancel").ok
+        assert all(has_projection(farm, scan, index) for index in range(5))
+
+
+def test_a_series_that_was_archived_after_the_backup_is_not_cut_short_while_the_archive_is_away(tmp_path):
+    series = many.random_series(24)
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        many.begin(farm, series)
+        many.send(farm, series, range(12))
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        many.send(farm, series, range(12, 24))
+        assert many.finish(farm, series, 24).ok
+        farm.wait(series)
+        archived(farm, series)
+
+    lose_ledger(folder, backup)
+    with running(folder, coordinators=1) as farm:
+        (folder / "archive").rename(away := tmp_path / "unmounted")
+        url = f"{farm.endpoints[0]}{scan_path(series.name)}/finish"
+        assert farm.http.post(url, json={"projections": 12}).status_code == 503
+        away.rename(folder / "archive")
+        assert problem_code(many.finish(farm, series, 12), 409) == "conflict"
+        farm.check(many.volume(series, 1))
 
 
 @pytest.mark.parametrize("is_rebuilt_between", [False, True])

@@ -188,7 +188,7 @@ async def get_publications(term: Term, request: web.Request) -> web.Response:
 
 
 async def cancel_scan(term: Term, request: web.Request) -> web.Response:
-    await catch_up(term, (await scan_of(term, request)).header)
+    await catch_up(term, await scan_of(term, request))
     term.farm.lifecycle.scan_cancelled(await scan_of(term, request))
     return await _status(term, request, frames_lag_s=0)
 

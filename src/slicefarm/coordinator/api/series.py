@@ -15,7 +15,7 @@ from slicefarm.net.server import json_response, read_json
 
 
 async def finish_series(term: Term, request: web.Request) -> web.Response:
-    await catch_up(term, (await scan_of(term, request)).header)
+    await catch_up(term, await scan_of(term, request))
     asked, series = await read_json(request, Finish), await scan_of(term, request)
     if not isinstance(series, Series) or series.origin:
         kind = "a re-run" if series.origin else "no series"

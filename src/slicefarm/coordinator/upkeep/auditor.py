@@ -295,7 +295,8 @@ class Auditor:
             layout = self._layout({store: it.sound for store, it in listings.items()}, began.ended)
             sizes = {targets.size_of(slot) for slot in (*records, "projections", "slices")}
             holders = {frozenset(record.holders) for record in records.values()}
-            return Outcome(impasse=Impasse(layout, holders, sizes, openings(targets.spaces, sizes)))
+            spaces = {store: space for store, space in targets.spaces.items() if store in listings}
+            return Outcome(impasse=Impasse(layout, holders, sizes, openings(spaces, sizes)))
         return Outcome(0 if copied else RETRY_S if unfinished else None, at_risk)
 
     def _awaited(self, silent: set[str]) -> set[str]:

@@ -56,16 +56,16 @@ async def rebuild(term: Term) -> Rebuilt:
     return progress
 
 
-async def catch_up(term: Term, header: Header) -> None:
+async def catch_up(term: Term, scan: Queued) -> None:
     """Rebuilds one scan, if it needs that, before it is made to end. Frames without records would then be dropped."""
-    if header.ended or not term.farm.catalog.indexes.may_lack_records(header):
+    if (header := scan.header).ended or not term.farm.catalog.indexes.may_lack_records(header):
         return
     tasks = _catching_up.setdefault(term, {})
     if not (task := tasks.get(header.id)) or (task.done() and task.result()):
-        work = _Rebuilder(term, Rebuilt()).run_for(header.id)
+        work = _Rebuilder(term, Rebuilt()).run_for(header.id, bool(scan.saved_frames and not scan.origin))
         task = tasks[header.id] = asyncio.create_task(work, context=contextvars.Context())
     if hindrance := await asyncio.shield(task):
-        raise unavailable(f"The ledger has been restored, and the stores may have more of this scan. {hindrance}")
+        raise unavailable(f"The restored ledger may lack part of this scan. Run `slicefarm rebuild`. {hindrance}")
 
 
 def _forget(term: Term, task: asyncio.Task[None]) -> None:
@@ -110,17 +110,23 @@ class _Rebuilder:
             await term.settle()
         self._farm.audits.survey_due = self._progress.done = True
 
-    async def run_for(self, scan_id: str) -> str:
-        """Returns what hindered it. The archive need not answer, since ending a scan erases nothing there."""
+    async def run_for(self, scan_id: str, has_frames: bool) -> str:
+        """Returns what may still be missing, and why."""
         try:
-            folders = set[str]().union(*(await self._ask_all(self._stores.list_scans)).values())
-            if self._farm.catalog.archive_identity:
-                with contextlib.suppress(Problem):
-                    self._archived = await self._ask_archive(self._list_archive)
-            await self._adopt_in_turn({each for each in folders | self._archived if outer_id(each) == scan_id})
+            await Rejoiner(self._term, outsiders := Rebuilt()).run(takes_back=False)
+            for name in outsiders.lacking:
+                return f"{name}: {outsiders.left[name]}"
+            listed = (await self._ask_all(self._stores.list_scans)).values()
+            folders = {each for some in listed for each in some if outer_id(each) == scan_id}
+            try:
+                self._archived = await self._ask_archive(self._list_archive) if self._farm.config.archive_dir else set()
+            except Problem:  # It may never have been begun.
+                if self._farm.catalog.archive_identity or (has_frames and scan_id not in folders):
+                    raise
+            await self._adopt_in_turn(folders | {each for each in self._archived if outer_id(each) == scan_id})
         except Problem as problem:
             return problem.detail
-        return " ".join(self._progress.left[item] for item in self._progress.lacking[:1])
+        return next(iter(self._progress.left.values()), "")
 
     async def _adopt_in_turn(self, folders: set[str]) -> None:
         async with _turns.setdefault(self._term, asyncio.Lock()):

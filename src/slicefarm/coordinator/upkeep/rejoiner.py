@@ -24,7 +24,7 @@ class Rejoiner:
         self.tombstones: list[Tombstone] = []
         """Even a store that stays out may be the only one to know of a deletion."""
 
-    async def run(self) -> None:
+    async def run(self, takes_back: bool = True) -> None:
         config, left = self._farm.config, (self._farm.fleet.members.changes or Changes()).left
         listed = [store for store in config.stores if store.name in left]
         holders, staying_out = [], [node.name for node in config.coordinators if node.name in left]
@@ -35,6 +35,8 @@ class Rejoiner:
                     "It has left, but is still listed, and may hold data. Start it. If it is gone for good, take it "
                     f"out of the coordinators' files and restart them. {answer.detail}",
                 )
+            elif answer and not takes_back:
+                self._progress.lack(store.name, "It has left, and holds data.")
             elif answer:
                 holders.append(store)
             else:

@@ -322,7 +322,7 @@ They were `campaign` 0 to 87, `lost_rack,two_disks,join,leave` 100 to 104, `mixe
 | 15, 20, 21, 42, 48, 49, 50 | The checker waited for parts of a scan with one flat and no centre. Such scans had just been moved to the exact pass, which has none | They get two flats, and all have since passed. So no wide scan with one flat and no centre meets faults |
 | 48, once it got further | [A write met its scan's erasure](bug-write-meets-erase.md), and the store blamed its disk for a minute | Fixed, and the seed passed |
 | 1, 101, 104 | Stores were emptied, and a few frames of a deleted scan were then kept in doubt, which breaks `no_orphans` | **Open.** A looser rule for erasing could take the last copy of a real scan |
-| 2, 33 | After a loss of power most of the checker's calls timed out, so it did not finish in 60 s. Its own timers fired 0.6 to 0.8 s late | **Open.** An overloaded checker is likely, and not proven |
+| 2, 33 | After a loss of power most of the checker's calls timed out, so it did not finish in 60 s. Its own timers fired 0.6 to 0.8 s late | [It was the checker](bug-timeouts-after-a-loss-of-power.md) |
 
 The first guess for seed 15 was that its scan had stalled before capped workers could make parts. Feeding the stalled scan was read twice and found sound, and the seed failed again.
 The histories had the answer: every scan that hung had one flat.

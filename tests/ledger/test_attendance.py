@@ -278,3 +278,14 @@ async def test_whoever_was_away_at_a_snapshot_it_serves_nobody_without_a_node_th
         cluster.disk = snapshot
         cluster.restart_ledger()
         assert not await cluster.run([name for name in cluster.marks if name not in later]), seed
+
+
+@pytest.mark.parametrize("is_cold", [False, True])
+async def test_a_ledger_of_0_9_0_which_excused_nobody_waits_for_a_long_dead_store_only_at_a_cold_start(is_cold):
+    await (cluster := Cluster(random.Random(0), stores=4)).settle()
+    running = list(cluster.marks)[:-1]
+    await cluster.run(running)
+    calls = cluster.disk.last_calls
+    cluster.disk.last_calls = {name: calls[name] for name in calls if not name.startswith((EXCUSED, "witnesses"))}
+    cluster.restart_ledger()
+    assert await cluster.run(running, fresh=running * is_cold) == (set() if is_cold else {*running})

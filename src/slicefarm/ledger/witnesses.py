@@ -15,6 +15,8 @@ from slicefarm.ledger.attendance import Stamps
 from slicefarm.ledger.protocol import ACCEPTER, EXCUSED
 
 _BACK, _READS = "back\0", "reads\0"
+KEPT = "witnesses\0"
+"""A ledger without this note was last run by 0.9.0, which excused nobody."""
 _ROUND_S = 1.0
 _SILENT_ROUNDS = 5
 """They pass only while a node is served, so a ledger that pauses excuses nobody."""
@@ -43,7 +45,7 @@ class Witnesses:
 
     def excuses_due(self, names: Iterable[str], stamps: Stamps) -> list[str]:
         """The notes that end a round."""
-        notes = []
+        notes = [KEPT] * (KEPT not in stamps)
         for name in names:
             last = max(stamps.get(kind + name, 0) for kind in ("", _BACK, _READS))
             self._silent_rounds[name] = self._silent_rounds[name] + 1 if self._at_last_round.get(name) == last else 0

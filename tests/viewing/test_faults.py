@@ -71,6 +71,16 @@ def test_the_operators_links_in_redirects_and_from_0_9_0_can_be_revoked_by_their
     assert {answer(url).status_code for url in (other, sent_to("/slices/0"), sent_to("/region"))} == {200}
 
 
+def test_an_overview_hands_out_no_link_that_was_revoked(farm):
+    def first_picture():
+        return farm.get(f"{scan_path(scan.name)}/overview").json()["rows"][0]["url"]
+
+    farm.run(scan := random_scan())
+    every = {first_picture() for _ in range(20)}  # Either holder may come first.
+    succeeds("revoke", scan.name.partition("/")[0], *every, "--cluster", farm.file)
+    assert answer(first_picture()).status_code == 200
+
+
 def test_a_store_without_the_ledger_trades_no_revoked_link_for_another(start_farm):
     def traded():
         return requests.get(leaked, allow_redirects=False, timeout=60).headers.get("Location")

@@ -11,7 +11,6 @@ other /v1/, /metrics   the operator
 all else               nodes, by their roles
 """
 
-import contextlib
 import re
 import secrets
 import time
@@ -74,13 +73,16 @@ class Guard:
             return await handler(request)
         if not (key := self._links.get(caller.key)):
             raise unauthorized()
-        request[BIND] = lambda url: self._bound(url, key, holder)
+
+        async def bind(url: str) -> str:
+            if not holder:
+                await self._register.read_ended_links()
+            return self._bound(url, key, holder)
+
+        request[BIND] = bind
         response = await (self._within_limits(holder, request, handler) if holder else handler(request))
         if (location := response.headers.get("Location")) and not request.path.startswith("/links/"):
-            if not holder and "signature" not in request.match_info:
-                with contextlib.suppress(Problem):  # The store decides.
-                    await self._register.read_ended_links()
-            response.headers["Location"] = self._bound(location, key, holder)
+            response.headers["Location"] = await bind(location)
         return response
 
     async def revocable(self, caller: Caller, url: str, scan: str, expires_s: float) -> str:
@@ -150,7 +152,6 @@ class Guard:
 
     def _stand_in(self, key: LinkKey, link: str) -> Holder | None:
         """The operator gets the same link for a picture each time, until that is revoked."""
-        self._register.renew_ended_links()
         first = holder = unbound_link(key.sign(link))
         while holder.key in self._register.ended_links:
             holder = unbound_link(key.sign(holder.id))

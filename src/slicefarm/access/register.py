@@ -55,12 +55,11 @@ class Register:
         """Unless the last reading can still be trusted."""
         await self.in_force(_ALL_UNBOUND)
 
-    def renew_ended_links(self) -> None:
-        self._reading(_ALL_UNBOUND)
-
     async def in_force(self, holder: Holder) -> TokenRecord | None:
         """Its record, unless it was revoked. Raises a 503 if that cannot be known."""
-        reading, now = self._reading(holder), time.monotonic()
+        reading, now = self._readings.setdefault(holder, _Reading()), time.monotonic()
+        if now - reading.asked_at > _RENEW_AFTER_S:
+            self._renewal(holder, reading)
         while now - reading.asked_at > TRUST_S:
             if failure := await asyncio.shield(self._renewal(holder, reading)):
                 if failure.code != "unavailable":
@@ -99,12 +98,6 @@ class Register:
         for renewal in renewals:
             renewal.cancel()
         await asyncio.gather(*renewals, return_exceptions=True)
-
-    def _reading(self, holder: Holder) -> _Reading:
-        reading = self._readings.setdefault(holder, _Reading())
-        if time.monotonic() - reading.asked_at > _RENEW_AFTER_S:
-            self._renewal(holder, reading)
-        return reading
 
     def _renewal(self, holder: Holder, reading: _Reading) -> asyncio.Task[Problem | None]:
         """All requests with one token share one read."""

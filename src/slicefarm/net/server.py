@@ -31,7 +31,7 @@ SCAN_PATH = "/v1/scans/{group:[^/]+}/{name:[^/]+}"
 LINK_PATH = "/links/{link}/{signature}"
 GROUP = web.RequestKey[str | None]("group")
 """The one group that the request's token reaches. None for the operator, who reaches all."""
-BIND = web.RequestKey[Callable[[str], str]]("bind")
+BIND = web.RequestKey[Callable[[str], Awaitable[str]]]("bind")
 """Signs a link anew, so that it ends with the request's token. The operator has none."""
 RECHECK = web.RequestKey[Callable[[], Awaitable[None]]]("recheck")
 """Raises a 401 if the request's token has been revoked meanwhile, or a 503 if its node has fallen out of date."""
@@ -227,8 +227,8 @@ def decode(message: bytes | msgspec.Raw, kind: type[T]) -> T:
         raise invalid(f"The message is not valid: {error}.") from error
 
 
-def bound_link(request: web.Request, url: str) -> str:
-    return request[BIND](url) if BIND in request else url
+async def bound_link(request: web.Request, url: str) -> str:
+    return await request[BIND](url) if BIND in request else url
 
 
 async def require_still_in_force(request: web.Request) -> None:

@@ -24,5 +24,5 @@ async def get_layers(term: Term, request: web.Request) -> web.Response:
         name = blob_name(slot(KIND, part.row), part.digest)
         path = Link(scan.id, name, list(part.holders), {}, packed_with=[]).path(key)
         url = config.url(term.farm.fleet.stores[part.holders[0]].node, "tier") + path
-        links.append(PartLink(part.row, part.digest, part.base, bound_link(request, url)))
+        links.append(PartLink(part.row, part.digest, part.base, await bound_link(request, url)))
     return json_response(PartLinks(links))

@@ -65,7 +65,7 @@ async def get_overview(term: Term, request: web.Request) -> web.Response:
         try:
             if found := _best(term, scan, row, size):
                 place, record, projections, assumed, _ = found
-                url = bound_link(request, redirect(term, scan, place, record, size=size).headers["Location"])
+                url = await bound_link(request, redirect(term, scan, place, record, size=size).headers["Location"])
                 pictures.append(OverviewRow(row, not record.seq, projections, url))
                 all_assumed += assumed
         except Problem as problem:  # A slice that cannot be read just now is among the missing.

@@ -122,6 +122,30 @@ def test_a_series_that_was_archived_after_the_backup_is_not_cut_short_while_the_
         farm.check(many.volume(series, 1))
 
 
+def test_reruns_that_followed_their_series_at_the_backup_go_on_with_the_later_frames(tmp_path):
+    sources = [many.random_series(36) for _ in range(4)]
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        for number, series in enumerate(sources):
+            many.begin(farm, series)
+            many.send(farm, series, range(6))
+            assert farm.ask("PUT", f"{scan_path(series.name)}/reruns/again-{number}", json={}).ok
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        farm.kill("worker-0")
+        for series in sources:
+            many.send(farm, series, range(6, 36))
+            assert farm.ask("POST", f"{scan_path(series.name)}/cancel").ok
+
+    lose_ledger(folder, backup)
+    with running(folder, coordinators=1) as farm:
+        succeeds("rebuild", "--cluster", farm.file)
+        for number, series in enumerate(sources):
+            series.name = f"tests/again-{number}"
+            assert farm.get(f"{scan_path(series.name)}?wait=30").json()["state"] != "failed"
+            farm.wait(series)
+            for volume in range(3):
+                farm.check(many.volume(series, volume))
+
+
 @pytest.mark.parametrize("is_rebuilt_between", [False, True])
 def test_an_end_that_a_series_has_gone_past_does_not_return_with_a_second_loss(tmp_path, is_rebuilt_between):
     series = many.random_series(40)

@@ -82,7 +82,7 @@ class Segments:
         if series.is_ahead_of(segment):
             return
         segment.shorten(tally.extent(number))
-        if segment.kind is Kind.FRAMES and len(segment.records) > tally.done_in(number):
+        if segment.kind is Kind.FRAMES and (len(segment.records) > tally.done_in(number) or number in tally.unseen):
             for each in (series, *self._catalog.users_of(series)):
                 if isinstance(each, Series):
                     each.look_again_from(segment.extent.start)

@@ -118,6 +118,8 @@ class Upkeep:
         for user in users:
             assert isinstance(scan, Queued)
             user.source, user.lender = (scan if each is known else each for each in (user.source, user.lender))
+            if isinstance(user, Series):
+                user.look_again_from(0)
         if users:  # A takeover finds all that it needs in the ledger.
             self._catalog.recall(scan)
 

@@ -12,4 +12,7 @@ A first version also asked that the frame before it had a place. At that rate so
 **What is left.** Flats, darks, a scan's first and last projections, and those of a camera with no counter still go aside. A bridge that is behind still loses its queue, which [no design can keep](spool-drafts.md#what-no-bridge-can-keep).
 A power cut takes [about the last second](bug-power-cut-takes-five-seconds.md).
 
+**An attempt that failed.** With the camera, the bridge and the cluster on two cores of a busy machine, the script lost 73 to 181 of its 300 frames in six runs, however soon frames were synced.
+Pausing the uploader while messages queued lost 140 to 197 in three, and sending nothing during the scan still lost 60 to 77. Merely writing that stream to new files took a whole core there. So the pause was taken out again.
+
 **Test.** `tests/bridges/test_pva_kills.py`.

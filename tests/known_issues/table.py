@@ -3,7 +3,7 @@
 The names of plain tests say what should hold, and does not.
 """
 
-from tests.known_issues.rows import Plain
+from tests.known_issues.rows import Plain, shared
 
 OPEN_BUGS = {
     "A rebuild can leave out a retaken frame": [
@@ -15,6 +15,7 @@ OPEN_BUGS = {
     "A re-run of a series can lose part of its recipe": [
         Plain("test_series.py::test_a_thin_reruns_volume_keeps_its_measured_angles_when_the_original_is_deleted"),
     ],
+    "A bridge that is behind loses its queue if it is killed": [*shared("detectors/killed_pva_bridge_loses_frames")],
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
         Plain("test_guesses.py::test_a_range_of_angles_is_not_stretched_over_a_scan_that_stopped_early"),

@@ -12,6 +12,7 @@ coordinator saw. It also took any running node's word, even if that had been cut
 also saves its mark before it confirms a write, so a crash cannot hide the last second. The first rule stays, for witnesses that share the reverted disk.
 
 A model testing that fix found that an upgrade from 0.9.0 then waited for a store that had long been dead, since 0.9.0 excused nobody. Such a ledger now waits for its witnesses only at a cold start.
+It found two more stops. A node whose disk hung showed its mark, but counted as heard only once it had saved the new token. And `serve-without` excused no node beside a fifth member if the other four had gone on already.
 
 | Option that lost | Why |
 |---|---|
@@ -24,4 +25,4 @@ A model testing that fix found that an upgrade from 0.9.0 then waited for a stor
 - A node that has been away waits up to 2 s for another's call.
 - Each member that is called reads the stamps once a second. With SQLite each write takes one more sync, which concurrent writes share. Neither was timed.
 
-**Tests.** The last four of `tests/ledger/test_attendance.py`, and those on snapshots, the operator's word and the saved mark in `tests/ledger/test_rollback.py`.
+**Tests.** Those on snapshots and restarts in `tests/ledger/test_attendance.py`, and those on snapshots, the operator's word and the saved mark in `tests/ledger/test_rollback.py`.

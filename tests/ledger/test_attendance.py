@@ -3,8 +3,10 @@
 import contextlib
 import copy
 import random
+from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import asdict
 
 from slicefarm.ledger.lineage import Lineage
 from slicefarm.ledger.marks import Mark
@@ -289,3 +291,14 @@ async def test_a_ledger_of_0_9_0_which_excused_nobody_waits_for_a_long_dead_stor
     cluster.disk.last_calls = {name: calls[name] for name in calls if not name.startswith((EXCUSED, "witnesses"))}
     cluster.restart_ledger()
     assert await cluster.run(running, fresh=running * is_cold) == (set() if is_cold else {*running})
+
+
+async def test_a_node_whose_disk_hangs_has_shown_its_mark_and_holds_up_no_restart():
+    class OnAHungDisk(SimpleNamespace):
+        def __setattr__(self, *_):
+            pass
+
+    await (cluster := await lived(0, stores=3)).settle()
+    cluster.marks["store-0"] = OnAHungDisk(**asdict(cluster.marks["store-0"]))
+    cluster.restart_ledger()
+    assert await cluster.run(cluster.marks) == cluster.marks.keys() - {"store-0"}

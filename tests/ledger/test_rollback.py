@@ -457,13 +457,18 @@ async def test_a_cold_start_without_two_stores_waits_for_the_operator_s_word(rig
         assert await everything(coordinator) == records
 
 
-async def test_the_operator_s_word_on_a_member_holds_for_the_nodes_on_its_host(etcd):
-    async with nodes_of(etcd) as (_, _, writer):
-        records = await write_records(writer, "kept", 1)
-    etcd.kill(*etcd.members)
-    etcd.start(0, 1)
-    await serve_without(etcd.config, ["ledger-2"])
-    await assert_served_without_b(etcd, records)
+@pytest.mark.parametrize("members", [3, 5])
+async def test_the_operator_s_word_on_a_member_holds_for_the_nodes_on_its_host(tmp_path, members):
+    with running_rig(tmp_path, members) as rig:
+        await rig.serving()
+        async with nodes_of(rig) as (_, _, writer):
+            records = await write_records(writer, "kept", 1)
+        rig.kill(*rig.members)
+        rig.start(*rig.members[1:])
+        if members == 5:  # They go on by themselves.
+            await rig.serving(*rig.members[1:])
+        await serve_without(rig.config, ["ledger-0"])
+        await assert_served_without_b(rig, records)
 
 
 async def test_a_write_to_a_lone_ledger_is_in_the_saved_mark_before_it_is_acknowledged(tmp_path, monkeypatch):

@@ -72,6 +72,8 @@ class _Generation(msgspec.Struct):
     token: str
     began: float
     heard: set[str] = set()
+    shown: set[str] = set()
+    """Those whose marks it holds. One whose disk hangs gets no further."""
     is_cold: bool = True
     is_open: bool = False
     """The roll call is over."""
@@ -164,6 +166,7 @@ class Vetter:
 
     async def _admit(self, request: Request, lineage: Lineage, generation: _Generation) -> Admitted:
         caller, stamps, now = request.caller, await self._back_end.stamps(), self._clock()
+        generation.shown.add(caller)
         applicant = generation.applicants.get(caller)
         if applicant is None or applicant.process != request.process or now - applicant.asked > _REMEMBERED_S:
             applicant = generation.applicants[caller] = _Applicant(request.process, _last(stamps, stamps), now, now)
@@ -219,7 +222,7 @@ class Vetter:
             stores = {name for name in missing if name in self._stores and stamps.get(EXCUSED + name, 0) <= started_at}
             if generation.is_cold and self._config.membership.machines(stores) > 1:
                 awaited |= stores
-            if awaited:
+            if awaited := awaited - generation.shown:
                 refusal = unavailable(
                     "The ledger has restarted, and only the nodes' marks can show that it lacks no write. "
                     + self._blame_stranger(sorted(awaited))

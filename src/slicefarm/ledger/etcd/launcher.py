@@ -34,7 +34,7 @@ from slicefarm.ledger.etcd.peers import Peers, peer_routes
 from slicefarm.ledger.etcd.process import Child, Spawner, peer_url
 from slicefarm.ledger.etcd.salvage import salvage
 from slicefarm.ledger.lineage import VOUCHING, Copy, Lineage
-from slicefarm.ledger.protocol import DiskReport, Reply, Request, Seat, Status, loss_record
+from slicefarm.ledger.protocol import EXCUSED, DiskReport, Reply, Request, Seat, Status, Txn, loss_record
 from slicefarm.ledger.witnesses import excuses_between_generations
 from slicefarm.model.config import ClusterConfig, LedgerNode
 from slicefarm.model.errors import Problem, unavailable
@@ -84,7 +84,9 @@ class Launcher:
         async with node_session(self._config) as session:
             statuses = await Peers(session, self._node.name, self._config.membership.ledgers).statuses()
         if not self._report:
-            self.lineage()  # There is nothing to do if it serves.
+            self.lineage()  # If it serves, it can be waiting only for nodes.
+            for name in self._nodes_beside(excused):
+                await self.apply(Request(caller=EXCUSED + name, floor=0, round=0, txn=Txn()))
             return message_response(None)
         disks = {name: it.disk for name, it in statuses.items() if it.disk} | {self._node.name: self._report}
         if obstacle := rules.why_indispensable(names, disks):
@@ -93,6 +95,12 @@ class Launcher:
             raise Problem(409, "conflict", f"The ledger cannot be sure to lose nothing. {obstacle}")
         self._report = msgspec.structs.replace(self._report, excused=sorted({*self._report.excused, *excused}))
         return message_response(None)
+
+    def _nodes_beside(self, names: list[str]) -> list[str]:
+        """The operator's word on a member holds for its whole machine."""
+        members = self._config.membership
+        hosts = {member.host for member in members.ledgers if member.name in names}
+        return [node.name for node in (*members.coordinators, *members.values()) if node.host in hosts]
 
     async def backup(self) -> dict[str, bytes]:
         self.lineage()
@@ -283,10 +291,7 @@ class Launcher:
         contents = await self._disk.salvaged() if report.rank else Contents()
         if any(disk.written_off is not None for disk in disks.values()):
             contents.records[LOSS] = loss_record()
-        # The operator's word on a member holds for its whole machine.
-        members, excused = self._config.membership, {name for disk in disks.values() for name in disk.excused}
-        hosts = {member.host for member in members.ledgers if member.name in excused}
-        beside = [node.name for node in (*members.coordinators, *members.values()) if node.host in hosts]
+        beside = self._nodes_beside([name for disk in disks.values() for name in disk.excused])
         contents.stamps.update(excuses_between_generations(beside, contents.stamps))
         self._explain("Starting etcd.")
         log.info("Founding an etcd cluster from this disk: %d keys, %s.", len(contents.records), contents.rank)

@@ -50,6 +50,6 @@ class Broadcast:
                     silent.add(store)
                 raise
 
-        presumed: dict[str, Listing | None] = dict.fromkeys(empty, Listing(set(), set(), ""))
+        presumed: dict[str, Listing | None] = {store: Listing(set(), set(), "") for store in empty}
         answers, _ = await self.ask("list a scan", listing, presumed)
         return {store: answer for store, answer in answers.items() if answer}, silent

@@ -61,7 +61,7 @@ async def catch_up(term: Term, scan: Queued) -> None:
     if (header := scan.header).ended or not term.farm.catalog.indexes.may_lack_records(header):
         return
     tasks = _catching_up.setdefault(term, {})
-    if not (task := tasks.get(header.id)) or (task.done() and task.result()):
+    if not (task := tasks.get(header.id)) or (task.done() and (task.exception() or task.result())):
         work = _Rebuilder(term, Rebuilt()).run_for(header.id, bool(scan.saved_frames and not scan.origin))
         task = tasks[header.id] = asyncio.create_task(work, context=contextvars.Context())
     if hindrance := await asyncio.shield(task):

@@ -48,11 +48,9 @@ async def test_at_most_one_machine_erases_for_a_deletion_that_it_missed_until_th
 
 @pytest.mark.parametrize(
     ("witnesses", "archive", "vouches"),
-    [({"s0", "s1"}, None, True), ({"s0"}, None, False), ({"s0", "s1"}, "done", False)],
+    [({"s0", "s1"}, None, True), ({"s0"}, None, False), ({"s0", "s1"}, "done", True)],
 )
-def test_a_disk_vouches_for_a_deletion_only_on_the_word_of_two_machines_and_never_for_the_archive(
-    witnesses, archive, vouches
-):
+def test_a_disk_vouches_for_a_deletion_only_on_the_word_of_two_machines(witnesses, archive, vouches):
     deleted = Header("ab", "deleted", 1, "engine", archive=archive, deleted_at=("run", 5))
     tombstone = inherited(config().membership, "g/a", deleted, witnesses)
     assert bool(tombstone.inherited) == vouches and not tombstone.deleted_at  # So no rebuild deletes data for it.

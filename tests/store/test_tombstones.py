@@ -25,12 +25,12 @@ async def test_it_erases_only_in_the_run_of_the_ledger_that_told_it_and_vouches_
             return msgspec.msgpack.decode((await handler(None)).body)
 
     await call(tombstones._bury, Tombstone("5c", "g/a", None, MOMENT))
-    erasure = Erasure("5c", MOMENT)
+    erasure = Erasure("5c", MOMENT, may_inherit=True)
     assert await call(peers._erase, erasure) and disk.erase.call_count == 1
     ledger.last_call = ("second", 1)
     with pytest.raises(Problem, match="had no part"):
         await call(peers._erase, erasure)
     disk.may_have.return_value = False
-    assert await call(peers._erase, erasure)
+    assert await call(peers._erase, erasure) and not await call(peers._erase, Erasure("5c", MOMENT))
     await call(tombstones._bury, Tombstone("5c", "g/a", None))
     assert not await call(peers._erase, erasure) and disk.erase.call_count == 1

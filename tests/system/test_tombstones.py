@@ -3,21 +3,23 @@
 import contextlib
 import shutil
 
+import pytest
+
 from slicefarm.local.cluster import local_cluster
 from tests.plans import steady_plan
 from tests.system.commands import succeeds
 from tests.system.farm import Farm, problem_code, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_rebuilding import lose_ledger
-from tests.system.test_retention import blobs_on
+from tests.system.test_retention import archived, blobs_on
 from tests.system.test_series import begin, random_series, send
 from tests.waiting import eventually
 
 
 @contextlib.contextmanager
-def running(folder, stores):
+def running(folder, stores, **plan):
     with (
-        local_cluster(folder, steady_plan(workers=1, stores=stores, store_cores=1)) as file,
+        local_cluster(folder, steady_plan(workers=1, stores=stores, store_cores=1, **plan)) as file,
         contextlib.closing(Farm(file)) as farm,
     ):
         yield farm
@@ -52,13 +54,16 @@ def test_a_rebuild_knows_a_deletion_after_every_disk_has_been_replaced(tmp_path)
             assert problem_code(farm.ask("GET", scan_path(scan.name)), 410) == "deleted"
 
 
-def test_an_old_disk_lets_go_of_a_deleted_scan_although_another_store_has_a_new_disk(tmp_path):
+@pytest.mark.parametrize("was_archived", [False, True])
+def test_an_old_disk_lets_go_of_a_deleted_scan_although_another_store_has_a_new_disk(tmp_path, was_archived):
     with running(folder := tmp_path / "farm", stores=3) as farm:
         farm.run(scan := random_scan())
         holder = blobs_on(farm)[0].store
     shutil.copytree(folder / holder, old := tmp_path / "old")
-    with running(folder, stores=3) as farm:
+    with running(folder, stores=3, archive_dir=folder / "archive" if was_archived else None) as farm:
         eventually(lambda: all(store["healthy"] for store in farm.cluster()["stores"]))
+        if was_archived:
+            archived(farm, scan)
         delete(farm, scan)
         change_disk(farm, min({"store-0", "store-1"} - {holder}))
         change_disk(farm, holder, old)

@@ -10,7 +10,7 @@ from tests.system.farm import found_in, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_kept_data import NEXT_SEARCH_S, running, warning
 from tests.system.test_retention import archived, blobs_on
-from tests.system.test_tombstones import delete
+from tests.system.test_tombstones import change_disk, delete
 from tests.system.test_tombstones import running as with_stores
 from tests.waiting import eventually
 
@@ -73,6 +73,26 @@ def test_stores_that_join_a_running_ledger_keep_what_it_deleted_before_until_tha
             return not found_in(folder, "store-*/blobs/*/pack")
 
         eventually(is_erased_once_confirmed, NEXT_SEARCH_S)
+
+
+def test_a_real_store_that_inherits_a_trial_s_deletion_does_not_let_it_erase_the_real_archive(tmp_path):
+    folder, real = tmp_path / "farm", tmp_path / "real"
+    with with_stores(folder, 3, archive_dir=folder / "archive") as farm:
+        farm.run(scan := random_scan())
+        archived(farm, scan)
+    shutil.copytree(folder, real)
+    with with_stores(folder, 3, archive_dir=folder / "archive") as farm:
+        eventually(lambda: all(store["healthy"] for store in farm.cluster()["stores"]))
+        delete(farm, scan)
+        change_disk(farm, "store-2", real / "store-2")
+    shutil.rmtree(folder / "archive")
+    (real / "archive").rename(folder / "archive")
+    with with_stores(folder, 3, archive_dir=folder / "archive") as farm:
+        eventually(lambda: all(store["healthy"] for store in farm.cluster()["stores"]))
+        farm.kill("coordinator-0")
+        farm.restart("coordinator-0")  # This leader hears all three from its start.
+        eventually(lambda: scan.name in warning(farm, "unconfirmed_deletions"), NEXT_SEARCH_S)
+    assert found_in(folder, "archive/*/flats.0.*")
 
 
 def test_two_disks_from_before_a_deletion_keep_the_scan_since_they_may_be_the_real_ones(tmp_path):

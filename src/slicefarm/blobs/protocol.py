@@ -91,6 +91,8 @@ class Erasure(msgspec.Struct, frozen=True):
 
     scan_id: ScanId
     deleted_at: LedgerMoment | None
+    may_inherit: bool = False
+    """Having inherited the deletion counts as attending it."""
 
 
 class SummaryRequest(msgspec.Struct, frozen=True):

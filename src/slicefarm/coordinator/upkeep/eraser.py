@@ -70,6 +70,9 @@ class Eraser:
         self._being_erased.add(header.id)
         await self._term.settle()
         answers = await self._ask_stores(header.id, header.deleted_at)
+        attended = answers.attended
+        if answers.kept:
+            answers = await self._ask_stores(header.id, header.deleted_at, may_inherit=True)
         is_proven = answers.kept and speak_for_a_machine(self._stores.members, answers.attended)
         if is_proven and await self._mark(answers.kept, Tombstone(outer_id(header.id), outer_name(name), None)):
             answers = await self._ask_stores(header.id, self._term.ledger.last_call)
@@ -80,7 +83,7 @@ class Eraser:
         if not is_inner(header.id):  # A trial's deletion must leave no tombstone on the stores that did not attend it.
             tombstone, others = (
                 Tombstone(header.id, name, header.deleted_at),
-                self._stores.members.keys() - answers.attended,
+                self._stores.members.keys() - attended,
             )
             await self._broadcast.ask(
                 "note a deletion", lambda it: self._stores.bury(it, tombstone), dict.fromkeys(others)
@@ -156,12 +159,12 @@ class Eraser:
         answers = await self._ask_stores(header.id, self._term.ledger.last_call)
         return answers.are_all and not answers.kept
 
-    async def _ask_stores(self, scan_id: str, deleted_at: LedgerMoment | None) -> _Answers:
+    async def _ask_stores(self, scan_id: str, deleted_at: LedgerMoment | None, may_inherit: bool = False) -> _Answers:
         kept = set[str]()
 
         async def erase(store: str) -> bool:
             try:
-                return await self._stores.erase(store, Erasure(scan_id, deleted_at))
+                return await self._stores.erase(store, Erasure(scan_id, deleted_at, may_inherit))
             except Problem as problem:
                 if problem.code != UNATTENDED:
                     raise

@@ -21,13 +21,14 @@ _LOOK_S, _RETRY_S = 0.25, 15.0
 async def keep_spreading_tombstones(term: Term) -> NoReturn:
     """Whenever a store has started or come back, since its disk may be new."""
     fleet, complaints, served = term.farm.fleet, Complaints(log), set[str]()
+    pause_s = _LOOK_S
     while True:
         boots = {store.report.boot for store in fleet.stores.values() if store.report and not store.lost}
         if not boots <= served:
             with complaints.noting("Cannot give the stores their tombstones just now", Exception):
                 served = boots if all([await share_revocations(term), await spread_tombstones(term)]) else served
         served &= boots
-        await asyncio.sleep(_LOOK_S if boots == served else _RETRY_S)
+        await asyncio.sleep(pause_s := _LOOK_S if boots == served else min(2 * pause_s, _RETRY_S))
 
 
 async def spread_tombstones(term: Term) -> bool:

@@ -132,10 +132,9 @@ class PeerService:
         asked = await read_message(request, Erasure)
         await self._ledger.require_served()
         self._previews.forget(asked.scan_id)
-        if attended := has_attended(self._ledger.attended, asked.deleted_at) or self._tombstones.has_only_late_frames(
-            asked
-        ):
+        attended = has_attended(self._ledger.attended, asked.deleted_at)
+        if attended or self._tombstones.has_only_late_frames(asked):
             await asyncio.to_thread(self._disk.erase, asked.scan_id)
         elif await asyncio.to_thread(self._disk.may_have, asked.scan_id):
             raise unattended("this store")
-        return message_response(attended or await self._tombstones.vouch_for(asked))
+        return message_response(attended or (asked.may_inherit and await self._tombstones.vouch_for(asked)))

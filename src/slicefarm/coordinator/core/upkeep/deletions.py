@@ -22,7 +22,7 @@ def inherited(members: Membership, name: str, deleted: Header, witnesses: Set[st
     """For a disk that has neither the scan nor a tombstone of it. With the moment, it vouches while it lacks the scan.
 
     That lets no second real machine erase: one that erased on others' word has a tombstone without the moment.
-    An archived scan is on no store, so lacking it says nothing.
+    It never speaks for the archive, since no store has an archived scan.
     """
-    is_proven = members.machines(witnesses) >= 2 and not deleted.archive
+    is_proven = members.machines(witnesses) >= 2
     return Tombstone(deleted.id, name, None, deleted.deleted_at if is_proven else None)

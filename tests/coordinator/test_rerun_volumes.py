@@ -32,7 +32,9 @@ async def recipes_around_a_deletion(rows, is_measured):
     stage.settle()
     async with next_term(stage) as term:
         await term.series.recall_frames(volume := await term.series.volume(await term.scan("g/b"), 0), must_know=True)
-        return before, volume.recipe().settings
+        after = volume.recipe()
+        assert any("only the planned angles" in each for each in after.warnings) == (after.settings != before)
+        return before, after.settings
 
 
 @pytest.mark.parametrize(("rows", "is_measured"), [(2, False), (3, True)])

@@ -125,13 +125,14 @@ def test_volumes_tell_the_next_leader_s_readers_of_their_angles_blanks_and_failu
         farm.wait(series, "failed")
         client.rerun(series.name, "first", Rerun(volumes=1))
         client.wait("tests/first")
+        recipe = client.recipe("tests/first/volumes/0")
         before = [farm.get(path).json() for path in paths]
         assert before[3]["settings"]["skip_projections"] == [2, 3, 4] and "angle" in before[6]["warnings"][0]
         farm.kill("coordinator-0")
         farm.restart("coordinator-0")
         assert [farm.get(path).json() for path in paths] == before
         client.delete(series.name)
-        assert "only the planned angles" in client.recipe("tests/first/volumes/0").warnings[-1]
+        assert client.recipe("tests/first/volumes/0") == recipe and recipe.settings.angles_deg == tuple(angles[:12])
 
 
 def test_a_sender_that_has_lost_a_frame_gets_the_incomplete_rerun_before_its_scan_stalls(start_farm):

@@ -283,6 +283,25 @@ def test_readers_take_turns_only_while_stores_with_hardly_any_cpu_save_frames(ch
     assert 10 <= turns <= 40 if is_paced else turns > 400
 
 
+@pytest.mark.parametrize(
+    ("frames", "pause_s", "runnable_s", "is_paced"),
+    [(2, 0, 0.4, True), (3, 0, 0.4, False), (3, 2, 0.4, False), (0, 0, 0.4, False), (2, 0, 0.15, False)],
+)
+def test_readers_pause_while_a_scan_falls_behind_on_stores_that_wait_for_a_core(
+    frames, pause_s, runnable_s, is_paced
+):
+    stage, pauses_s = Stage(workers=8, store_speed=1), []
+    scan = stage.accept("g/a", settings(rows=8, columns=64, angles=600, fps=30))
+    for tick in range(120):
+        stage.save(scan, list(scan.unsaved)[: frames * (tick >= 10 * pause_s)])
+        stores_work(stage, 0.1, frames=7, cpu_s=0.15, runnable_s=runnable_s, reads=40 * (tick > 55))
+        pauses_s.append(stage.farm.fleet.meters.readers.pause_s)
+    assert all(pauses_s[-50:]) if is_paced else not any(pauses_s)
+    stage.save(scan)
+    stores_work(stage, 3, cpu_s=0.15, runnable_s=runnable_s, reads=40)
+    assert not stage.farm.fleet.meters.readers.pause_s
+
+
 def test_the_quiet_end_of_a_scan_does_not_undo_what_starved_stores_have_shown():
     stage = Stage(workers=8, store_speed=1)
     stores_work(stage, 20, **STARVED | {"frames": 38})

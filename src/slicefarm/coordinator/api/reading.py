@@ -42,6 +42,8 @@ def in_turn(handler: TermHandler) -> TermHandler:
 
     async def handle(term: Term, request: web.Request) -> web.Response:
         until_s = time.monotonic() + _TURN_WITHIN_S
+        if pause_s := term.farm.fleet.meters.readers.pause_s:
+            await asyncio.sleep(pause_s)
         while not term.farm.fleet.meters.take_reading_turn():
             if time.monotonic() > until_s:
                 raise unavailable("The stores are short of CPU, and are saving frames. Ask again.")

@@ -7,6 +7,7 @@ _WINDOW_S = 3.0
 _SILENCE_S = 1.5
 _AHEAD_S = 3.0
 """Bridges send in bursts, and may hold some frames before they declare a scan."""
+_BEHIND_S = 0.5
 
 
 class Arrival:
@@ -28,6 +29,8 @@ class Arrival:
         """The projections that it would have by now, and a little later, had it never been faster than it declared."""
         self.has_just_lost = False
         """The last observation found it some seconds further behind the declared rate."""
+        self.is_slipping, self._slipped_s = False, -math.inf
+        """Its frames keep coming, but have lately been further behind the declared rate than ever before."""
         self._first_s = self._end_s = math.inf
         self._first_projections, self._least_lead_s, self._lowest_lead_s = 0, 0.0, 0.0
 
@@ -46,6 +49,8 @@ class Arrival:
             self.gained_s, self.outran_s, self._least_lead_s = self.gained_s + gain_s, now_s, lead_s
             self.is_ahead |= lead_s > enough_s
         self._least_lead_s = min(self._least_lead_s, lead_s)
+        if lead_s < min(self._lowest_lead_s, -_BEHIND_S):
+            self._slipped_s = now_s
         self._lowest_lead_s = min(self._lowest_lead_s, lead_s)
         self.due = projections + self._fps * (self._lowest_lead_s - lead_s + _SILENCE_S)
         end_s = now_s + unsaved / self._fps
@@ -59,3 +64,4 @@ class Arrival:
         seen_fps = (before - unsaved) / (last_s - first_s) if last_s - first_s >= _WINDOW_S else self._fps
         fps = min(self._fps, seen_fps)
         self.left_s, self.flowing = unsaved / fps, now_s - last_s < _SILENCE_S + 3 / fps
+        self.is_slipping = bool(unsaved) and self.flowing and now_s - self._slipped_s < _WINDOW_S

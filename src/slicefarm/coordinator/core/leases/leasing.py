@@ -157,6 +157,7 @@ class Leasing:
                 if scan.is_cold and not scan.leased_as_cold:  # Smaller tasks let its returning start early.
                     scan.leased_as_cold = True
                     self.revoke(scan, sparing=lambda lease: lease.projections)
+        self._fleet.meters.readers.a_scan_slips = any(scan.arrival.is_slipping for scan in self._catalog.active())
         scans = [scan for scan in active if isinstance(scan, Scan) and not scan.failures.verdict]
         stand_ins = [scan for scan in self._catalog.restoring.values() if not scan.failures.verdict]
         held = self._fleet.leases_by_scan()

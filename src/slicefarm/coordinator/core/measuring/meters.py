@@ -7,6 +7,7 @@ from slicefarm.coordinator.core.measuring.archive import ArchiveSpeed
 from slicefarm.coordinator.core.measuring.flows import Flows
 from slicefarm.coordinator.core.measuring.gauge import Gauge, Stated, recovered
 from slicefarm.coordinator.core.measuring.packing import Packing
+from slicefarm.coordinator.core.measuring.readers import ReadersPace
 from slicefarm.coordinator.core.measuring.records import RecordRate
 from slicefarm.coordinator.core.measuring.starvation import HARDLY_ANY_CORES, Starvation
 from slicefarm.model.config import ClusterConfig
@@ -71,6 +72,7 @@ class Meters:
         self.workers, self.stores = Flows(_WORKERS_WINDOW_S), Flows(_STORES_WINDOW_S)
         self._lately = Flows(1.0)
         self.stores_are_busy = False
+        self.readers = ReadersPace()
         self._reading_gap_s = self._since_reading_s = 0.0
 
     @property
@@ -193,6 +195,7 @@ class Meters:
         starvation.believed(believed := self.store_cores.rate * cores / stores)
         is_pressed = starvation.holds and believed < HARDLY_ANY_CORES and flow["frames"]
         self._reading_gap_s = min(1, self.cpu_s(_FRAMES_A_READ, 0, 0) / believed / stores) if is_pressed else 0
+        self.readers.observe(elapsed_s, flow, troubled)
         self._left_by_readers = recovered(self._left_by_readers, 1, elapsed_s) if flow["reads"] else 1
         is_telling = flow["scans"] * _SCAN_S <= _MOST_FOR_SCANS * work_s and not starvation.holds
         if is_telling and flow["cpu_s"] > _LEAST_CORES * self.store_cores.rate * stores:

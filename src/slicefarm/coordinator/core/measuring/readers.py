@@ -1,0 +1,29 @@
+"""Readers who hold up a scan, on stores that have the CPU for that scan but not for both.
+
+A sender with few connections leaves such stores idle between its frames, so they seem neither busy nor starved.
+Its detector may also just be slow. So readers are slowed, and none is refused.
+"""
+
+from slicefarm.coordinator.core.measuring.flows import Flows
+
+_READ_S, _READERS_SHARE = 0.002, 1 / 9
+"""Of the stores' CPU time: about what a read takes, and what all of them may."""
+_PAUSE_S, _LASTING_S = 0.25, 30.0
+"""The pauses take away their own reason, so they must outlast it."""
+
+
+class ReadersPace:
+    def __init__(self) -> None:
+        self.a_scan_slips, self._left_s = False, 0.0
+
+    @property
+    def pause_s(self) -> float:
+        """Before each read."""
+        return _PAUSE_S if self._left_s > 0 else 0
+
+    def observe(self, elapsed_s: float, flow: Flows, troubled: bool) -> None:
+        """`flow` is that of all the stores. While they are `troubled`, readers are not to blame."""
+        mostly_wait = flow["runnable_s"] > 2 * flow["cpu_s"]
+        if self.a_scan_slips and mostly_wait and flow["reads"] * _READ_S > _READERS_SHARE * flow["cpu_s"]:
+            self._left_s = _LASTING_S
+        self._left_s = self._left_s - elapsed_s if flow["frames"] and not troubled else 0

@@ -12,6 +12,7 @@ import pytest
 
 import slicefarm
 
+HERE = Path(__file__)
 FLAGS = ["-O1", "-g1", "-ffp-contract=off", "-Wno-psabi", "-fno-sanitize-recover=all", "-fPIC"]
 SANITIZERS = "-fsanitize=address,undefined,float-cast-overflow"
 MOSTLY_NUMPY = (
@@ -19,7 +20,7 @@ MOSTLY_NUMPY = (
     *("test_limits.py", "test_mixups.py", "test_partial_turns.py", "test_periodic.py", "test_resampling.py"),
     *("test_rings.py", "test_tilt_sweep.py"),
 )
-"""Slow under the sanitizers, and they reach no native code that the others do not."""
+"""Slow under the sanitizers, so they run there only with SLICEFARM_LONG=1."""
 SELECTION = "not (algotom or footprint_covers or test_half_acquisition and (centre_is_found or find_the_centre))"
 """The same goes for these single tests."""
 OTHERS = (
@@ -35,8 +36,11 @@ def gcc(*arguments):
     subprocess.run(["gcc", *FLAGS, SANITIZERS, f"-I{sysconfig.get_path('include')}", *arguments], check=True)
 
 
-@pytest.mark.timeout(1200)  # It runs a whole folder of tests, several times slower than usual.
-def test_the_native_code_is_clean_under_the_sanitizers(tmp_path):
+def ignoring(*names):
+    return [f"--ignore={HERE.with_name(name)}" for name in (HERE.name, LOADS_CPP, *names)]
+
+
+def run_sanitized(tmp_path, *tests):
     package = shutil.copytree(
         Path(slicefarm.__file__).parent, tmp_path / "slicefarm", ignore=shutil.ignore_patterns("*.so", "__pycache__")
     )
@@ -59,9 +63,18 @@ def test_the_native_code_is_clean_under_the_sanitizers(tmp_path):
 
     module = package / "engine" / "_native.abi3.so"
     assert python("-c", "from slicefarm.engine import _native; print(_native.__file__)").strip() == str(module)
-    here = Path(__file__)
-    ignored = (f"--ignore={here.with_name(name)}" for name in (here.name, LOADS_CPP, *MOSTLY_NUMPY))
-    codec = (here.parents[1] / name for name in OTHERS)
     # In one process, this would outlast all other tests together.
-    jobs = ["-n", str(cores), "--dist", "worksteal", "--timeout=900", "-k", SELECTION]
-    print(python("-m", "pytest", "-qx", "--capture=sys", "--durations=10", *jobs, *ignored, here.parent, *codec))
+    jobs = ["-n", str(cores), "--dist", "worksteal", "--timeout=900"]
+    print(python("-m", "pytest", "-qx", "--capture=sys", "--durations=10", *jobs, *tests))
+
+
+@pytest.mark.timeout(1200)  # It runs a whole folder of tests, several times slower than usual.
+def test_the_native_code_is_clean_under_the_sanitizers(tmp_path):
+    codec = (HERE.parents[1] / name for name in OTHERS)
+    run_sanitized(tmp_path, "-k", SELECTION, *ignoring(*MOSTLY_NUMPY), HERE.parent, *codec)
+
+
+@pytest.mark.skipif(not os.environ.get("SLICEFARM_LONG"), reason="A long run. Set SLICEFARM_LONG=1 for it")
+@pytest.mark.timeout(3600)
+def test_it_is_clean_in_the_slow_tests_too(tmp_path):
+    run_sanitized(tmp_path, "-k", " or ".join([f"not ({SELECTION})", *MOSTLY_NUMPY]), *ignoring(), HERE.parent)

@@ -6,12 +6,16 @@ import os
 import re
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from benchmarks.shift.__main__ import Shift, measure
+from benchmarks.shift.slow_cores import stores_on_few_cores
 from tests.known_issues.expecting import by_chance, the_bug
-from tests.known_issues.running import HERE, has
+from tests.known_issues.running import HERE, has, run
+from tests.system.scans import random_scan
 
 pytestmark = [
     pytest.mark.skipif(not os.environ.get("SLICEFARM_LONG"), reason="A long run. Set SLICEFARM_LONG=1 for it"),
@@ -32,6 +36,31 @@ def broken_promises(out, *arguments):
     broken = set(re.findall(r"(?m)^BROKEN (\w+):", done.stdout))
     assert done.returncode == bool(broken), "The checker reached no verdict."
     return broken
+
+
+def lag_beside_readers_s(start_farm, readers):
+    """Of ten seconds of frames over one connection, to three stores that share 0.45 of a core."""
+    need_cgroups()
+    farm, fps = start_farm(workers=2, worker_cores=1, stores=3, capacities=None), 25
+    farm.run(old := random_scan(rows=8, columns=256))
+    farm.open(scan := random_scan(rows=64, columns=96, angles=10 * fps, fps=fps))
+
+    def send():
+        began_s = time.monotonic()
+        for place, slot in enumerate(scan.slots):
+            time.sleep(max(0, began_s + place / fps - time.monotonic()))
+            assert farm.put(scan, *slot).ok
+        return time.monotonic() - began_s - place / fps
+
+    def read(number):
+        while not sending.done():
+            farm.slice(old.name, number % old.rows)
+
+    with stores_on_few_cores(farm.file, 0.45), ThreadPoolExecutor(1 + readers) as pool:
+        sending = pool.submit(send)
+        list(pool.map(read, range(readers)))
+    print(f"It lagged by {sending.result():.1f} s.")
+    return sending.result()
 
 
 @functools.cache
@@ -75,3 +104,20 @@ def test_a_fast_series_on_four_shared_cores_keeps_up_at_the_least_stride_that_is
     assert done.returncode == 0, done.stderr
     with the_bug():
         assert json.loads(done.stdout.splitlines()[-1])["tails_s"]["worst"] <= 6
+
+
+@by_chance
+def test_a_crowd_of_readers_delays_no_sender_with_one_connection(start_farm):
+    lag_s = lag_beside_readers_s(start_farm, readers=48)
+    with the_bug():
+        assert lag_s < 2
+
+
+@by_chance
+def test_twenty_workers_on_two_cores_repeat_few_rows_of_a_series(shared):
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(cores)[:2])
+    try:
+        run(shared / "bugs/admission/series_backlog_is_backed_up.py")
+    finally:
+        os.sched_setaffinity(0, cores)

@@ -122,3 +122,16 @@ The long day then ran to its verdict on 74086924 with that change, on six cores 
 
 The baseline is poor too. The median tail was 4 to 5 s from when the last frame was due, but 0.8 s from when it was saved. The checker's detectors have eight requests in flight,
 and a frame's acknowledgement took 0.31 s at the median, so they fell behind. A status took 0.17 s. Whether that is the machine or the ledger's gathering of writes was not found out.
+
+## The long day on free cores
+
+It ran on c0fdf17b, on five cores that nothing else used, and on eight for reading back. The machine's other cores were busy. **It broke one rule, by 0.5 MB.**
+
+| | Result |
+|---|---|
+| Tails | Medians of 0.7 to 1.6 s, and at worst 2.8 s, with no trend. The worst was 6.1 s during the restart. No scan was refused |
+| Open files, disks and reading back | Within their limits |
+| Memory, from period 2 to 41 | Each ledger member gained 14 to 17 MB, the leader 17, and the others 4 to 7 |
+| `level_usage` | One member had 173.5 MB in the period of its restart, where 173.0 is allowed. It had 162.5 before. Why it had more afterwards was not found out |
+
+So the long tails, refusals and open files of the last run came from its crowded cores. The growth is real.

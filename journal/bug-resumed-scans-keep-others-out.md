@@ -14,3 +14,4 @@ Up to that frame, a scan that will resume is the same as an abandoned one. So th
 **Cost.** More than 200 scans can run at once, as they could before.
 
 **Test.** `test_a_group_whose_stalled_scans_resume_beyond_its_share_keeps_no_other_out` in `tests/coordinator/test_shares.py`.
+`test_a_group_whose_stalled_scans_resume_runs_only_its_share` is expected to fail.

@@ -291,3 +291,15 @@ These are **as strict as before, or stricter**.
 | Workers whose first slices are held up, and one that falls silent | Stricter: no backups, and a tail under 1.6 s in place of 2.5 |
 | The expected failure for a wide laminate has another sample | The old sample is now an ordinary test. The new one still must be right or have a doubt |
 | `serve-without` after a power cut | It must now succeed at the first try. The 503 is checked with one member up in place of two, so this test no longer shows that two sound members wait. `test_etcd_disks.py` shows it where one of them lagged |
+
+## Eased checks that are strict again
+
+| What had been eased | Now |
+|---|---|
+| The test that kills a fork no longer needed the exact pass | **Restored.** Its old form found no fork to kill, since forks let their sums go once that centre is found. So one dies before, and a second test kills a worker after |
+| A crowd's idle worker was missed after 3.5 s | **Restored** to 2.5 s, with the old tests. Such workers report every 1.2 s in place of 1.4, which is a sixth more calls. The leader's CPU was not measured |
+| Recent frames had to fill 40% of their memory | **Replaced.** They fill over 80% with their entries, and frames of 2,000 columns do so by their own bytes |
+| The sanitizers left out slow tests | They run there with `SLICEFARM_LONG=1`, but not in CI |
+| A stuck worker need not keep its rows | **Replaced.** The old assertion holds until its backup has caught up, which a second test demands |
+| The choked worker got another workload | **Replaced.** With the old workload it keeps all its rows, is shunned only when the other worker takes one of them, and both tails are bounded |
+| Readers had to take under an eighth of a strained store beside frames that take no time | **Replaced** by a bound on what they cost a real sender. [The old bound did not protect that sender](bug-readers-hold-up-a-lone-connection.md) |

@@ -287,9 +287,7 @@ def test_readers_take_turns_only_while_stores_with_hardly_any_cpu_save_frames(ch
     ("frames", "pause_s", "runnable_s", "is_paced"),
     [(2, 0, 0.4, True), (3, 0, 0.4, False), (3, 2, 0.4, False), (0, 0, 0.4, False), (2, 0, 0.15, False)],
 )
-def test_readers_pause_while_a_scan_falls_behind_on_stores_that_wait_for_a_core(
-    frames, pause_s, runnable_s, is_paced
-):
+def test_readers_pause_while_a_scan_falls_behind_on_stores_that_wait_for_a_core(frames, pause_s, runnable_s, is_paced):
     stage, pauses_s = Stage(workers=8, store_speed=1), []
     scan = stage.accept("g/a", settings(rows=8, columns=64, angles=600, fps=30))
     for tick in range(120):

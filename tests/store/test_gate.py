@@ -106,9 +106,9 @@ async def test_later_scans_live_frames_leave_a_quarter_for_an_earlier_scans_slic
     assert got["early"][0] > 0.95
 
 
-async def test_the_first_of_eight_scans_of_small_frames_gets_more_than_an_eighth_of_a_slow_disk():
+async def first_scans_share(scans):
     disk, connections = Bottleneck(100e6), 8
-    saved = {f"scan-{number}": [] for number in range(8)}
+    saved = {f"scan-{number}": [] for number in range(scans)}
     disk.urgency.hear(list(saved))
     sent, tasks = dict.fromkeys(saved, 0), []
     for step in range(1000):
@@ -124,7 +124,11 @@ async def test_the_first_of_eight_scans_of_small_frames_gets_more_than_an_eighth
     await asyncio.wait(tasks)
     counts = [len(waits_s) for waits_s in saved.values()]
     assert disk.free_at_s > disk.now_s, "The disk must be the limit."
-    assert counts[0] > 1.2 * sum(counts) / 8
+    return counts[0] / sum(counts)
+
+
+async def test_the_first_of_eight_scans_of_small_frames_gets_more_than_an_eighth_of_a_slow_disk():
+    assert await first_scans_share(8) > 1.2 / 8
 
 
 class Queue:

@@ -1,10 +1,11 @@
-"""Open bugs of scans that stall and resume."""
+"""Open bugs in how scans share the cluster."""
 
 import contextlib
 
 from slicefarm.model.errors import Problem
 from tests.coordinator.stage import Stage, settings
 from tests.known_issues.expecting import open_bug, the_bug
+from tests.store.test_gate import first_scans_share
 
 
 @open_bug
@@ -19,3 +20,10 @@ def test_a_group_whose_stalled_scans_resume_runs_only_its_share(monkeypatch):
     stage.save(paused, ["flats/0"])
     with the_bug():
         assert len(stage.farm.catalog.active()) == 1
+
+
+@open_bug
+async def test_the_first_of_three_scans_gets_more_than_a_third_of_a_slow_disk():
+    share = await first_scans_share(3)
+    with the_bug():
+        assert share > 1.2 / 3

@@ -18,6 +18,7 @@ Models that tested 0.9.0 from outside left these without a script. *Read* means 
 | A takeover during `rebuild` invents volumes | [Fixed](bug-rebuild-invents-volumes.md) |
 | `leave` counts a standby that is out of reach | [Reproduced and fixed](bug-leader-leaves-for-a-standby-out-of-reach.md) |
 | A store that was down cannot find coordinators that have all been replaced | Read. It now learns the members from the ledger |
+| A running SQLite ledger ignores `accept-loss` | Fixed with the ledger's other faults |
 | A large etcd ledger cannot be backed up | [Fixed](bug-large-ledger-cannot-be-backed-up.md) |
 | A re-run with archived flats is charged for all its frames | [Fixed](bug-slow-archive-counts-as-quick.md) |
 | Errors of `O_DIRECT` | [Reproduced and fixed](bug-direct-writes-to-large-sectors.md) |

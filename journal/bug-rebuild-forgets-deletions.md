@@ -15,6 +15,6 @@ Letting every disk inherit would have let a trial's ledger erase both real copie
 Now a rebuild deletes no data for an inherited tombstone, and its store erases only what came in the same run of the ledger (`tests/store/test_tombstones.py`).
 The same model found that an empty folder in a bucket with versions counted as the scan. It no longer does.
 
-**Cost.** Each new leader lists every store's tombstones, and reads all headers if some are lacking. Two old disks, or an old disk and an archived scan, still need `confirm-deletions`: they look just like a trial.
+**Cost.** Each new leader lists every store's tombstones, and reads all headers if some are lacking. Two old disks, or an old disk and an archived scan, still need `confirm-deletions`: they look just like a trial. *Later:* [the second no longer does](bug-deleted-archived-scan-stays-on-an-old-disk.md).
 
 **Tests.** `tests/system/test_tombstones.py`.

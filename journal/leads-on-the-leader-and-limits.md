@@ -20,3 +20,9 @@ Models that tested 0.9.0 from outside left these leads. Each fix has a test that
 | A stalled scan that lacks an opening flat or dark has an empty report | So it has, by the code. [The report needs them](../docs/report.md#when-it-is-made) | |
 
 Not tried: empty folders that archived scans leave in `blobs/`, and `up` with 200 queued re-runs.
+
+A model that tested the ledger's fixes left three more, which were not followed up.
+
+- With two of five members still on 0.9.0, four waited for the fifth. Those two drop the roster's list of seats that vote.
+- `join` refuses to change only a member's `peer_port`.
+- If the fifth member is paused, and not dead, the other four take 10 to 18 s to serve again.

@@ -55,6 +55,17 @@ async def test_a_coordinator_waits_for_its_namesake_at_another_address_but_not_f
     assert len(ledger.history) > 3 * calls
 
 
+async def test_a_restarted_leader_that_has_not_read_ahead_leaves_the_lead_to_the_standby():
+    await Standby(ledger := MemoryLedger(), "a", Mock()).win()
+    standby = asyncio.create_task(Standby(ledger, "b", Mock()).win())
+    await asyncio.sleep(0.6)
+    restarted = asyncio.create_task(Standby(ledger, "a", Mock()).win(is_prepared=lambda: False))
+    won, (lost,) = await asyncio.wait([standby, restarted], return_when=asyncio.FIRST_COMPLETED)
+    lost.cancel()
+    await asyncio.wait([lost])
+    assert won == {standby}
+
+
 async def takeover_s(monkeypatch, stalls_s, beats):
     """Both are by the number of the standby's poll. Other polls take 0.1 s."""
     ledger, now_s, polls = MemoryLedger(), 0, 0

@@ -142,7 +142,12 @@ class Standby:
         """Why it did not serve the last read."""
         self.leader_changed, self._complaints = Bell(), Complaints(log)
 
-    async def win(self, hold_back_s: float = 0, is_a_member: Callable[[], bool] = lambda: True) -> Fence:
+    async def win(
+        self,
+        hold_back_s: float = 0,
+        is_a_member: Callable[[], bool] = lambda: True,
+        is_prepared: Callable[[], bool] = lambda: True,
+    ) -> Fence:
         """Watches the beat, and returns once this coordinator has taken over."""
         mine = Beat(self._name, secrets.token_hex(8), 0, self._url)
         claim, seen, felt, beats_owed = msgspec.msgpack.encode(mine), None, None, 0
@@ -166,8 +171,9 @@ class Standby:
                 if pulse != felt:
                     felt, due = pulse, max(due, answered_at + SILENCE_S)
                 holder = msgspec.msgpack.decode(value, type=Beat) if value else mine
-                # Our own name and address mean an earlier life of ours: we hold its port.
-                has_ended = (holder.coordinator, holder.url) == (self._name, self._url)
+                # Our own name and address mean an earlier life of ours: we hold its port. Until we have read ahead,
+                # we still wait our turn, since a standby would serve sooner.
+                has_ended = (holder.coordinator, holder.url) == (self._name, self._url) and (not value or is_prepared())
                 self._follow(None if holder.coordinator == self._name else holder.coordinator)
                 if answered_at > max(due, earliest) - _HEAD_START_S:
                     self._preparation.begin()

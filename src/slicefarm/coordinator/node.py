@@ -110,7 +110,7 @@ class _Coordinator:
         while True:
             reading_ahead = asyncio.create_task(self._loader.keep_reading_settings(self._config.membership))
             try:
-                fence = self.fence = await self._standby.win(hold_back_s, self._is_a_member)
+                fence = self.fence = await self._standby.win(hold_back_s, self._is_a_member, self._is_prepared)
             finally:
                 reading_ahead.cancel()
             log.info("Leading, in term %s.", fence.term, extra={"event": "leading", "term": fence.term})

@@ -267,7 +267,7 @@ class SeriesShell:
         async with asyncio.TaskGroup() as tasks:
             while True:
                 due = {key: partial(self._load, key, series) for key, series in self._farm.segments.wanted.items()}
-                due |= {key: partial(self._run_errand, name) for key, name in self._farm.catalog.errands.items()}
+                due |= {key: partial(self.run_errand, name) for key, name in self._farm.catalog.errands.items()}
                 for key in due.keys() - self._under_way:
                     self._under_way.add(key)
                     tasks.create_task(attempt(key, due[key]))
@@ -283,7 +283,7 @@ class SeriesShell:
         self._farm.volumes.segment_loaded(series, segment_id, segment)
         return True
 
-    async def _run_errand(self, name: str) -> bool:
+    async def run_errand(self, name: str) -> bool:
         """Deletes all of a deleted series' segments, or sees an archived one's into the archive."""
         term, farm = self._term, self._farm
         await term.settle()
@@ -299,7 +299,8 @@ class SeriesShell:
             for each in (each for each, it in left.items() if not it.archive):
                 farm.upkeep.archiving_requested(await term.scan(each))
             return False
-        if own.header.phase == header.phase and (header.phase == "deleted" or own.header.in_archive):
+        is_done = own.header.phase == header.phase and (header.phase == "deleted" or own.header.in_archive)
+        if is_done and header.id in farm.catalog.errands:  # A rebuild may have run it too.
             farm.segments.errand_done(header)
         return True
 

@@ -211,6 +211,10 @@ class _Rebuilder:
                 async with self._containing(header.id):
                     if (found := await self._find(header.id, header)) and not found.manifest.holders:
                         await self._return_to_archive(name, found)
+        for series_id, name in list(self._farm.catalog.errands.items()):  # Until then, its archiving is only "asked".
+            if series_id in self._archived:
+                with contextlib.suppress(Problem):
+                    await term.series.run_errand(name)
         await term.settle()
 
     async def _return_to_archive(self, name: str, found: Found) -> None:

@@ -253,3 +253,19 @@ def test_stamps_that_are_too_uneven_to_check_are_listed(scatter):
     draw = random.Random(0)
     (beamline := fly([draw.uniform(0, scatter) for _ in range(100)])).stop()
     assert ("too uneven" in beamline.log) == (scatter > 0.5)
+
+
+@pytest.mark.parametrize("gain", [0.03, 0.1, 0.3])
+def test_scattered_stamps_that_catch_up_cost_no_frame(gain):
+    for seed in range(10):
+        draw = random.Random(seed)
+        delays = [draw.gauss(0, 0.05) + (index >= 50) * max(0, 2 - gain * (index - 50)) for index in range(200)]
+        beamline = Beamline("None", "None", variables=FLY | {"NumAngles": 200})
+        beamline.scan(steps_s=[(1 + after - before) / 50 for before, after in itertools.pairwise([0, *delays])])
+        assert beamline.stop() == {0: []}
+
+
+def test_a_tick_of_rounded_stamps_is_no_pause():
+    beamline = Beamline("None", "None", variables={"NumAngles": 300})
+    beamline.scan(steps_s=[0.001] * 99 + [0.002])
+    assert beamline.stop() == {0: []} and not beamline.reports_loss

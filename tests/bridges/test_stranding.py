@@ -116,3 +116,10 @@ def test_a_series_that_is_stopped_before_all_of_a_kind_says_how_to_get_its_volum
     scan.name += "-incomplete"
     scan.frames |= {kind: lender.frames[kind] for kind in ("flats", "darks")}
     check(farm, scan, range(3))
+
+
+@pytest.mark.parametrize(("between", "is_doubted"), [("f f f", True), ("f f f f", False)])
+def test_a_scan_that_may_have_the_next_ones_flats_is_named(between, is_doubted):
+    assembly = Detector("fpf", counts={"flats": 2}).take(f"f f pp {between} pp").assembly
+    doubts = [remark.text.split(":")[0] for remark in assembly.remarks if remark.is_loss]
+    assert doubts == [assembly.scans[0].name] * is_doubted

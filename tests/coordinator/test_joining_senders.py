@@ -6,6 +6,7 @@ import pytest
 from aiohttp.test_utils import make_mocked_request
 
 from slicefarm.coordinator.api import public
+from slicefarm.model.joining import hold_s
 from slicefarm.model.messages.stores import Conflict
 from tests.coordinator.stage import Stage, record_frames, settings
 from tests.coordinator.terms import next_term
@@ -110,3 +111,7 @@ def test_a_new_leader_knows_of_the_join(refused):
     if refused == "after":
         story.is_refused(9)
     assert story.has_failed() == (refused != "never")
+
+
+def test_the_wait_leaves_most_of_the_deadline():
+    assert hold_s(settings(fps=0.3, deadline_s=8)) == 2

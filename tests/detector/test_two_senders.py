@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import random
 import uuid
+from unittest.mock import patch
 
 import pytest
 
 from slicefarm import AsyncClient, Problem
+from slicefarm.client.sharing import Sender
 from slicefarm.sources.source import read_frame
 from tests.detector.test_one_name import FRAMES, PROJECTIONS, REFERENCES, SETTINGS, File, held, interrupted
 from tests.system.farm import scan_path
@@ -144,3 +146,20 @@ def test_a_series_that_is_retaken_through_its_refusals_gives_no_mixed_volume(far
     assert [put(farm, series, [index]).status_code for index in range(30)] == [409] * 6 + [201] * 24
     eventually(lambda: farm.status(series)["state"] in ("failed", "complete"))
     assert farm.status(series)["final_slices"] == 0
+
+
+async def test_two_live_acquisitions_that_meet_give_no_slice(cluster_file):
+    async with begun(cluster_file, FRAMES[:20], SLOW) as (first, scan), AsyncClient.from_file(cluster_file) as second:
+        await second.open(scan, SLOW)
+        await one_by_one(lambda it: first.put_frame(scan, *it, read_frame(File(), *it)), FRAMES[20:90])
+        with pytest.raises(Problem, match="Other pixels"):
+            await one_by_one(lambda it: second.put_frame(scan, *it, read_frame(File(FRAMES), *it)), FRAMES[::-1])
+        assert await ending(first, scan) == ("failed", 0)
+
+
+async def test_a_stray_client_of_0_9_fails_no_scan(cluster_file):
+    async with begun(cluster_file, FRAMES[:80], SLOW) as (first, scan), AsyncClient.from_file(cluster_file) as stray:
+        with patch.object(Sender, "put", lambda self, kind, index, send: send({})):
+            assert await send(stray, scan, File(FRAMES), PROJECTIONS[:4], all_at_once, SLOW) == {"conflict"}
+        await one_by_one(lambda it: first.put_frame(scan, *it, read_frame(File(), *it)), FRAMES[80:])
+        assert await ending(first, scan) == ("complete", 2)

@@ -248,7 +248,7 @@ def test_a_scan_that_is_begun_is_carried_on_with_its_own_settings(watch, twist, 
         with watch.running(*flags):
             watch.until_saved("rock", 11)
         list(itertools.islice(writer, None if has_ended else 6))
-        with watch.running(*flags, *["--filter", "hann"] * (twist == "other flags")):
+        with watch.running(*flags, *["--filter", "hann", "--metadata", "op=b"] * (twist == "other flags")):
             eventually(lambda: watch.saved("rock") > 11 or len(watch.scans()) > 1, patience_s=120)
             list(writer)
             eventually(lambda: list(watch.out.glob("rock*.h5")), patience_s=120)
@@ -281,3 +281,24 @@ def test_a_deleted_scan_stays_so_beside_its_namesake(watch):
         assert watch.once().returncode == 0
     watch.farm.ask("DELETE", scan_path(f"{watch.group}/rock"))
     assert "rock was deleted" in watch.once().stdout and "rock~3" not in watch.scans()
+
+
+def test_a_deleted_scan_stays_so_beside_another_folders(watch):
+    for seed, day in enumerate("ab"):
+        (watch.folder / day).mkdir()
+        watch.flags[1] = watch.write(f"{day}/rock.h5", seed).parent
+        assert watch.once().returncode == 0
+    watch.farm.ask("DELETE", scan_path(f"{watch.group}/rock"))
+    watch.flags[1] = watch.folder / "a"
+    assert "rock was deleted" in watch.once().stdout and "rock~3" not in watch.scans()
+
+
+def test_a_scan_that_another_command_is_following_is_not_cancelled(start_farm, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    watch = Watch(start_farm(stall_after_s=600), tmp_path)
+    with contextlib.closing(writers.tomoscan(watch.folder / "rock.h5")) as writer, watch.running("--planned-flats", 6):
+        list(itertools.islice(writer, 12))
+        watch.until_saved("rock", 8)
+        with watch.running():
+            watch.until_saved("rock~2", 8)
+        assert watch.scans() == {"rock": "acquiring", "rock~2": "acquiring"}

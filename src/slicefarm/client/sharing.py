@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping
 
 from slicefarm.model.errors import Problem
-from slicefarm.model.joining import FIRST_HEADER, hold_s
+from slicefarm.model.joining import MIXES_HEADER, hold_s
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
 
 _Send = Callable[[Mapping[str, str]], Awaitable[None]]
@@ -71,23 +71,21 @@ class Sender:
             async with self._trying:
                 if kind in self._untried:
                     try:
-                        return await self._send(kind, index, send, {FIRST_HEADER: "1"})
+                        return await self._send(kind, index, send, is_first=True)
                     finally:
                         self._untried.remove(kind)
         return await self._send(kind, index, send)
 
-    async def _send(self, kind: FrameKind, index: int, send: _Send, headers: Mapping[str, str] = {}) -> None:
+    async def _send(self, kind: FrameKind, index: int, send: _Send, is_first: bool = False) -> None:
         if self._disputed and (kind, index) not in self._disputed:
             why = f"{self._scan!r} holds another acquisition: its {slot(*min(self._disputed))} is not this sender's."
             raise Problem(409, "conflict", f"{why} Send this one under a new name.")
-        try:
-            await send(headers)
-        except Problem as problem:
-            if problem.code == "conflict":
-                word, bit = divmod(int(index), _WORD_BITS)
-                if not self._acknowledged[kind, word] >> bit & 1:
-                    self._disputed.add((kind, index))
-            raise
         word, bit = divmod(int(index), _WORD_BITS)
+        try:
+            await send({MIXES_HEADER: "0" if is_first or self._acknowledged[kind, word] >> bit & 1 else "1"})
+        except Problem as problem:
+            if problem.code == "conflict" and not self._acknowledged[kind, word] >> bit & 1:
+                self._disputed.add((kind, index))
+            raise
         self._acknowledged[kind, word] |= 1 << bit
         self._disputed.discard((kind, index))

@@ -174,6 +174,9 @@ class Follower:
         settings, is_new = await self._open(planned.settings, planned.jitters)
         await self._record(False)
         declared = replace(planned.settings, metadata=settings.metadata)
+        if settings.metadata and planned.settings.metadata:  # The finished files are read with today's flags.
+            said = {key: value for key, value in settings.metadata.items() if key in planned.settings.metadata}
+            declared = replace(declared, metadata=said | (self._growing.choices.metadata or {}))
         own = [frame for frame in frames_of(settings) if frame[0] not in self._reuse.lenders]
         saved = set[Frame]()
         if not is_new:

@@ -28,6 +28,9 @@ def with_recipe_of(begun: Recipe, own: ScanSettings, choices: Choices) -> ScanSe
     """In place of today's flags. What the file itself says stays."""
     unsaid = {field.name for field in fields(own) if getattr(own, field.name) == field.default} | given(choices).keys()
     theirs = {name: getattr(begun.settings, name) for name in SETTINGS if name in unsaid}
+    if begun.settings.metadata and own.metadata:
+        said = {key: value for key, value in own.metadata.items() if key not in (choices.metadata or ())}
+        theirs["metadata"] = begun.settings.metadata | said
     with contextlib.suppress(Problem):
         return replace(own, **theirs | ({"center": None} if begun.search and "center" in unsaid else {}))
     return own

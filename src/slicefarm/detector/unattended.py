@@ -102,7 +102,8 @@ class Unattended:
                         break
                     if problem.code != "conflict":
                         raise
-                    await self._give_up(plan, scan)
+                    if state == "stalled":  # Otherwise another command may be sending it.
+                        await self._give_up(plan, scan)
             was_ended = state == _DELETED or (state == "cancelled" and await self._note(scan) != _GIVEN_UP)
         return None
 
@@ -116,12 +117,12 @@ class Unattended:
                 if state == _DELETED:
                     deleted = scan
                     continue
-                if deleted and Path(await self._source_file(scan)).name in ("", self._growing.path.name):
+                if deleted and await self._source_file(scan) in ("", os.path.realpath(self._growing.path)):
                     deleted = None  # This file has had a later scan.
                 for other in earlier if state == _FREE else ():
                     if ("projections", 0) in (new := await self._new_beginning(guard, other)) and len(new) > 1:
                         raise half_retaken(self._growing.path, f"it begins with new frames, but ends as {other} does")
-                if state == _FREE or await self._is_of(guard, scan, state, now):
+                if is_its := state == _FREE or await self._is_of(guard, scan, state, now):
                     if state == "cancelled":  # If a follower did that for the file's faults, they are told again.
                         await (await self._follower(scan)).vet(guard.source)
                         return scan
@@ -133,7 +134,7 @@ class Unattended:
                     if phase != "quiet" and await self._new_beginning(guard, scan):
                         return None
                     earlier.append(scan)
-                if state in _UNFINISHED:
+                if state == "stalled" or (state in _UNFINISHED and not is_its):
                     await self._give_up(guard.source, scan)
         raise AssertionError("the names never end")
 
@@ -236,13 +237,14 @@ class Unattended:
     async def _give_up(self, source: FileScan, scan: str) -> None:
         """Cancels an unfinished scan of this path. It can never be finished, and would keep its room."""
         own, theirs = (source.settings.metadata or {}).get(SOURCE_FILE), await self._source_file(scan)
-        is_own = own and theirs and os.path.realpath(str(own)) == os.path.realpath(theirs)
+        is_own = own and theirs and os.path.realpath(str(own)) == theirs
         if is_own and (await self._client.status(scan)).state in _UNFINISHED:
             await self._write_note(scan, _GIVEN_UP)
             await self._client.cancel(scan)
 
     async def _source_file(self, scan: str) -> str:
-        return str((await self._client.status(scan)).metadata.get(SOURCE_FILE, ""))
+        path = (await self._client.status(scan)).metadata.get(SOURCE_FILE)
+        return os.path.realpath(str(path)) if path else ""
 
     async def _note(self, scan: str) -> str:
         path = await self._note_path(scan)

@@ -92,6 +92,8 @@ class Memory(msgspec.Struct):
     last_series_id: int | None = None
     closed_unmarked: tuple[str, FrameKind] | None = None
     """The last scan, if an unmarked series has closed it and the next has no flats or darks yet, and as which kind."""
+    closed_in_parts: dict[FrameKind, str] = {}
+    """The last scan, by the kinds that closed it in several series."""
     is_on_duty: bool = False
     """Nobody has stopped the bridge since the last series began, so one that it misses is a loss."""
 

@@ -257,6 +257,7 @@ class Sorter:
                     part.first_slot = self._assembly.expect(kind, len(part.ids))
                 elif scan and first_slot is not None and is_alone and len(part.ids) < _room(scan, kind, first_slot):
                     self.memory.put_off(part.series_id + 1)
+                    self.memory.closed_in_parts[kind] = scan.name
                     self.memory.to_follow.insert(0, (kind, part.series_id + 1, first_slot + len(part.ids)))
                 elif not is_rest and (count := self._given.counts.get(kind)) not in (None, len(part.ids)):
                     text = f"Series {part.series_id} has {len(part.ids)} {kind}, but --{kind} is {count}."
@@ -330,6 +331,10 @@ class Sorter:
         for kind in self._given.before:
             if kind not in lead:
                 self._assembly.remark(f"{series.label}: No {kind} came before the projections.", is_loss=True)
+            is_short = kind not in lead or lead[kind].taken < self._given.counts.get(kind, 0)
+            if (name := self.memory.closed_in_parts.pop(kind, None)) and is_short:
+                text = f"{name}: Its last {kind} may be the next scan's, which has too few."
+                self._assembly.remark(f"{text} If so, re-run it with --skip-{kind}.", is_loss=True)
         if lost := self.memory.lost_flats.pop(group, 0):
             lead.setdefault("flats", References(lost, were_taken=True))
         return lead, notes

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.bridges.pva.numbering import Tick
+from slicefarm.bridges.pva.pace import ROUNDED_S
 
 _Times = NDArray[np.float64]
 """Two rows: positions, and by how many periods each frame is behind an even beat."""
@@ -48,7 +49,8 @@ class Jumps:
         if self._period_s > 0:
             before, before_s = self._ticks[-2]
             late = (tick.stamp_s - before_s) / self._period_s - (tick.position - before)
-            if late > _LONG - 1 and self._is_telling(self._times()[:, :-1]):
+            is_rounding = abs(late * self._period_s - ROUNDED_S) < 1e-6
+            if late > _LONG - 1 and not is_rounding and self._is_telling(self._times()[:, :-1]):
                 self.suspects.append(tick.position)
             elif late < _SHORT - 1:
                 self.suspects.clear()
@@ -80,10 +82,22 @@ class Jumps:
         if (times[0] >= position).sum() < _LEAST_AFTER:
             return
         error, step = min(_fit(times, position, side) for side in _SIDES)
+        if _is_catching_up(times, position, round(step)):
+            return
         slack, most = (3 * error + 0.1, np.inf) if self._is_triggered else (2 * _EXACT, _MOST_UNTRIGGERED)
         if error < _MOST_ERROR and 1 <= round(step) <= most and abs(step - round(step)) < slack and step > 5 * error:
             self.found = position
             self.suspects.clear()
+
+
+def _is_catching_up(times: _Times, position: int, step: int) -> bool:
+    """Whether the latest frames have gained on an even beat. A stage whose speed swings has none."""
+    positions, lags = times[:, times[0] < position]
+    beat = np.polyfit(positions - position, lags, 1)
+    off = np.std(lags - np.polyval(beat, positions - position))
+    later, later_lags = times[:, times[0] >= position][:, -_SIDES[0] :]
+    gain = step - np.mean(later_lags - np.polyval(beat, later - position))
+    return bool(off <= np.std(np.diff(lags)) and gain > _SMOOTH + 2 * off)
 
 
 def _fit(times: _Times, position: int, side: int) -> tuple[float, float]:

@@ -18,7 +18,7 @@ _LAG = 0.8
 """In periods. tomoscan's class for 32-ID-C found frames up to 0.76 late, and ignored triggers from 0.94 on."""
 _CAUGHT_UP = 0.4
 _UNEVEN, _JITTER = 0.15, 0.2
-_ROUNDED_S = 0.001
+ROUNDED_S = 0.001
 """Stamps may be rounded to this, and then show no jitter although their period is a little off."""
 _GAIN = 0.02
 """Frames that catch up do so by at least this much each."""
@@ -26,8 +26,7 @@ _SPURT = 0.5
 """In periods. No drift of the stage makes eight frames gain so much on the eight before them."""
 _INTERVALS, _MOST_INTERVALS = 8, 64
 """How many show the period."""
-_EXACT, _SETTLED = 0.06, 16
-"""In periods, and in frames."""
+_SETTLED = 16
 _STEEPEST = 1.6
 """Next to its standstill, a stage makes one interval 1.45 times as long as its neighbour."""
 _SLOW, _CRAWLING = 1.1, 1.4
@@ -88,7 +87,7 @@ class Pace:
     def _judge(self, tick: Tick, is_counted: bool = False) -> None:
         self.unproved.append(tick)
         period_s = statistics.median_low(self._intervals_s)
-        has_settled = period_s > 0 and self._count_back_on_the_beat() == _SETTLED
+        has_settled = (off := self._off_the_old_beat()) is not None and off < 1
         if period_s <= 0 or has_settled or not (self._lags(period_s) or self._has_only_drifted(period_s)):
             if len(self.unproved) == 1 and not is_counted:  # Frames that catch up say nothing of the period.
                 self._intervals_s.extend(_intervals_s([self._proved[-1], tick]))
@@ -106,8 +105,9 @@ class Pace:
                 self._judge(self.unproved.pop())
             elif len(self.unproved) > _MOST_INTERVALS:
                 (mean_s,) = _intervals_s([self.unproved[-1 - _MOST_INTERVALS], tick])
+                may_settle = off is not None and len(self.unproved) <= _MOST_INTERVALS + 2 * _SETTLED
                 is_catching_up = mean_s <= (1 - _GAIN) * period_s and not self._has_only_drifted(period_s)
-                self.is_broken = not (is_catching_up or self._count_back_on_the_beat() or self._excuse())
+                self.is_broken = not (is_catching_up or may_settle or self._excuse())
 
     def _has_only_drifted(self, period_s: float) -> bool:
         """Whether the beat went smoothly on after a jump, so that whatever the frames have gained is the stage's.
@@ -125,15 +125,19 @@ class Pace:
         windows = ((beats[:at][-_INTERVALS:], beats[at:][:_INTERVALS]) for at in range(len(before), len(beats)))
         return all(len(new) * statistics.fmean(old) - sum(new) < _SPURT for old, new in windows)
 
-    def _count_back_on_the_beat(self) -> int:
-        """Of the latest frames, if it was exact. No drift gains just a period, and then stops."""
+    def _off_the_old_beat(self) -> float | None:
+        """Below 1, the latest frames are back on it and stay there, as after no drift. None if it was not even."""
         if len(self.unproved) < _SETTLED or len(self._intervals_s) < 2 * _SETTLED:
-            return 0
-        period_s = statistics.fmean(self._intervals_s)
-        if max(map(abs, accumulate(each / period_s - 1 for each in self._intervals_s))) > _EXACT:
-            return 0
-        lags = (_lag(self._proved[-1], tick, period_s) for tick in reversed(self.unproved[-_SETTLED:]))
-        return sum(takewhile(bool, (abs(lag) < _EXACT for lag in lags)))
+            return None
+        stamps_s = list(accumulate(self._intervals_s))
+        period_s, last_s = statistics.linear_regression(positions := range(1 - len(stamps_s), 1), stamps_s)
+        off_s = statistics.pstdev(it - at * period_s for at, it in zip(positions, stamps_s, strict=True))
+        if period_s <= 0 or off_s > min(max(statistics.pstdev(self._intervals_s), 1e-6), _UNEVEN * period_s):
+            return None
+        ahead, off = (stamps_s[-1] - last_s) / period_s, off_s / period_s
+        lags = [_lag(self._proved[-1], tick, period_s) + ahead for tick in self.unproved[-_SETTLED:]]
+        earlier, later = statistics.fmean(lags[:_INTERVALS]), statistics.fmean(lags[_INTERVALS:])
+        return max(abs(later) / (3 * _GAIN + 2 * off), abs(later - earlier) / (_GAIN + off))
 
     def _excuse(self) -> bool:
         """Proves the frames that lag, if no ignored trigger explains how they do."""
@@ -155,7 +159,7 @@ class Pace:
         return is_steady and all(abs(lag - round(lag)) > slack for some in lags for lag in some)
 
     def _rounding_s(self) -> float:
-        return _ROUNDED_S * (statistics.median(abs(math.remainder(it, _ROUNDED_S)) for it in self._intervals_s) < 1e-6)
+        return ROUNDED_S * (statistics.median(abs(math.remainder(it, ROUNDED_S)) for it in self._intervals_s) < 1e-6)
 
     def _is_braking(self) -> bool:
         """Whether they have slowed down with no jump, and stay slow."""

@@ -62,7 +62,8 @@ class Joins:
         scan = self._catalog.in_memory(conflict.scan_id)
         if not (isinstance(scan, Queued) and (join := self._join_of(scan))):
             return
-        if conflict.at.get(self._term, -math.inf) >= join.at_s and join.had(scan, conflict.slot):
+        is_anothers = conflict.is_anothers or join.had(scan, conflict.slot)
+        if is_anothers and conflict.at.get(self._term, -math.inf) >= join.at_s:
             join.refused, join.refused_s = {min(join.refused, default=conflict.slot), conflict.slot}, self._fleet.now_s
             self._judge(scan)
 

@@ -29,6 +29,8 @@ class Conflict(msgspec.Struct, frozen=True, array_like=True):
     scan_id: str
     slot: str
     at: Moment
+    is_anothers: bool = False
+    """Its sender says that the saved one is not its own."""
 
 
 class StoreReport(msgspec.Struct, frozen=True, kw_only=True):

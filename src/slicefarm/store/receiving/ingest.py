@@ -13,10 +13,10 @@ from aiohttp import web
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import ManifestReader
-from slicefarm.blobs.sending import Frame
+from slicefarm.blobs.sending import AS_STORED, Frame
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
-from slicefarm.model.joining import FIRST_HEADER
+from slicefarm.model.joining import MIXES_HEADER
 from slicefarm.model.measured import ANGLES_HEADER, angles_in
 from slicefarm.model.old_formats import (
     decode_header,
@@ -67,7 +67,7 @@ class Ingest:
         self._packers, self._tally = packers, tally
         self._scans: OrderedDict[str, _Scan] = OrderedDict()
         self._meetings: dict[str, asyncio.Task[_Scan | Problem]] = {}
-        self.on_conflict: Callable[[str, str], object] = lambda scan_id, slot: None
+        self.on_conflict: Callable[[str, str, bool], object] = lambda scan_id, slot, is_anothers: None
         """For a projection of what may be a second acquisition."""
 
     def routes(self) -> list[web.RouteDef]:
@@ -151,8 +151,10 @@ class Ingest:
             self._forget(name)
 
         for slot, digest in zip(slots, digests, strict=True) if kind == "projections" else ():
-            if slot in records and records[slot].digest != digest and FIRST_HEADER not in request.headers:
-                self.on_conflict(header.id, slot)
+            if slot in records and records[slot].digest != digest:
+                is_old_client = request.headers.get("Content-Encoding") == AS_STORED  # It compares by resending.
+                if (mixes := request.headers.get(MIXES_HEADER, "0" * is_old_client)) != "0":
+                    self.on_conflict(header.id, slot, mixes == "1")
 
         def verdict(slot: str, digest: str, angle_deg: float | None) -> tuple[int, Any]:
             try:

@@ -5,7 +5,7 @@ Found by models that tested [the check for ignored triggers](bug-pva-ignored-tri
 **Cause.** `Pace` compares each frame with the last three. It gives up among scattered stamps, and cannot tell a stage's gain from an IOC's.
 
 **Fix.** `Jumps` fits a parabola with a step to 8, 16 and 32 frames on each side of every long interval, and takes the fit with the least error. A step of whole periods sets the rest aside.
-It judges only stamps that keep to a beat or swing smoothly, and leaves an exact beat to `Pace`. That now accepts 16 frames that are exactly back on the old beat, however slowly they got there.
+It judges only stamps that keep to a beat or swing smoothly, and leaves an exact beat to `Pace`. That now accepts 16 frames that are back on an even beat and stay there, if that takes under about 100 frames.
 
 Of 40 simulated scans each, so many left a frame in a wrong slot:
 
@@ -14,6 +14,7 @@ Of 40 simulated scans each, so many left a frame in a wrong slot:
 | Scattered over 0.5 or 0.6 periods | 27, 38 | 0, 0 |
 | A ripple of 10% or 15% in 40 frames | 18, 24 | 0, 0 |
 | A ripple of 10% in 20 frames | 5 | 4 |
+| A ripple of 3% in 150 frames, and a scatter of 0.3 | 8 | 6 |
 | Exponential delays with a mean of 0.2 periods | 20 | 14 |
 
 Among 40 sound scans of 1,500 frames for each row, it added no false alarm. It added two where the intervals themselves scatter by 12%.
@@ -26,4 +27,4 @@ A first version took the last frames of a stage that brakes for a step, so four 
 
 **Cost.** After a long interval among uneven stamps, frames wait for 32 more.
 
-**Tests.** The last six of `tests/bridges/test_order.py`.
+**Tests.** The last eight of `tests/bridges/test_order.py`.

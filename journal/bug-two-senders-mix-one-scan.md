@@ -23,6 +23,7 @@ No frame of a single acquisition is ever refused, in any order, from any number 
 **What is left.** The script's second sender sends exactly the missing frames, and stops. With the first acquisition's pixels, the same calls are a resumption that 0.9.0's manual allows ("any frame, in any order").
 So no rule on the calls can refuse the one and accept the other. Nor can one on the pixels: the mixture is itself a possible acquisition, whose sender would make the same requests, byte for byte.
 The join and any doubt are in the scan's header, which earlier releases ignore, so they outlast a takeover. A store's report is only a hint: if it does not reach a leader within the wait, the scan turns final, and only its sender's 409 tells.
+Senders that all open a scan before its first projection are not judged. That is how several share one, and each such scan would have to wait.
 A series is taken in order, so its volumes do not wait, and only repeated refusals stop it.
 
 | Option | Why not |
@@ -35,6 +36,6 @@ A series is taken in order, so its volumes do not wait, and only repeated refusa
 | Any 409 fails a joined scan | A retake that was refused at once would end a sound scan |
 
 **Cost.** Joining an unfinished scan takes three more requests, and up to three acknowledgements in turn. A resumed scan's last frame waits for 1 to 10 s, unless a saved projection has matched by then.
-Its slices then wait for 1 to 11 s. A sound scan can fail, and need a re-run, if a sender without that header is refused twice while the first is live, or once in its last second.
+Its slices then wait for 1 to 11 s. A sound scan can fail, and need a re-run, if a sender over plain HTTP without that header is refused twice while the first is live, or once in its last second.
 
 **Test.** `tests/detector/test_two_senders.py`, and `tests/coordinator/test_joining_senders.py` for the leader's part. Two tries at forcing a stale count on real nodes passed without the fix.

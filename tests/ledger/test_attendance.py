@@ -302,3 +302,26 @@ async def test_a_node_whose_disk_hangs_has_shown_its_mark_and_holds_up_no_restar
     cluster.marks["store-0"] = OnAHungDisk(**asdict(cluster.marks["store-0"]))
     cluster.restart_ledger()
     assert await cluster.run(cluster.marks) == cluster.marks.keys() - {"store-0"}
+
+
+async def test_a_second_upgrade_does_not_wait_for_a_store_that_died_after_going_back_to_0_9_0():
+    await (cluster := Cluster(random.Random(0), stores=4)).settle()
+    cluster.restart_ledger()
+    running = list(cluster.marks)[:-1]
+    for name in running:  # 0.9.0 serves them, and takes no note.
+        reply = await cluster.disk.apply(Request(caller=name, floor=0, round=0, txn=Txn()))
+        cluster.marks[name] = Mark(reply.stamp, reply.token, reply.token)
+    cluster.restart_ledger()
+    assert await cluster.run(running) == {*running}
+
+
+@pytest.mark.parametrize("survivors", [0, 1])
+@pytest.mark.parametrize("returns", [False, True])
+async def test_a_node_that_goes_down_with_the_ledger_is_awaited_until_it_returns_or_is_named(survivors, returns):
+    for seed in SEEDS:
+        await (cluster := await lived(seed)).settle()
+        cluster.restart_ledger()
+        running = cluster.rng.sample(list(cluster.marks), len(cluster.marks) - 1)
+        assert not await cluster.run(running, fresh=running[survivors:]), seed
+        later = cluster.marks if returns else await cluster.serve_only(running)
+        assert await cluster.run(later, fresh=running[survivors:]) == {*later}, seed

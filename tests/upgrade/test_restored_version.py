@@ -1,4 +1,4 @@
-"""A restore does not undo `finalize`."""
+"""A restore neither undoes `finalize` nor does it."""
 
 import asyncio
 import shutil
@@ -6,9 +6,13 @@ import shutil
 import msgspec
 
 from slicefarm.ledger.client import open_ledger
-from slicefarm.ledger.joining import VERSION_KEY
+from slicefarm.ledger.formats import stamp_folder
+from slicefarm.ledger.joining import VERSION_KEY, join
 from slicefarm.model.config import Node, load_config
+from slicefarm.model.records import LOSS_KEY
 from slicefarm.model.versions import KNOWN
+from slicefarm.net.handshake import Handshake
+from tests.coordinator.memory_ledger import MemoryLedger
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.system.test_rebuilding import lose_ledger, running, succeeds
@@ -33,3 +37,10 @@ def test_a_backup_from_before_finalize_leaves_the_cluster_its_version_and_engine
     with running(folder, 1) as farm:
         assert engine_of_a_new_scan() == engine
         eventually(lambda: asyncio.run(version_in_ledger()) == KNOWN.newest)
+
+
+async def test_a_restore_with_no_backup_does_not_finalize_an_upgrade(tmp_path):
+    await (ledger := MemoryLedger()).transact(put={LOSS_KEY: b"once"})
+    stamp_folder(tmp_path, KNOWN.oldest)
+    await join(ledger, handshake := Handshake(), tmp_path, is_coordinator=True)
+    assert handshake.version == msgspec.msgpack.decode(ledger.values[VERSION_KEY]) == KNOWN.oldest

@@ -39,12 +39,15 @@ async def join(ledger: Ledger, handshake: Handshake, folder: Path, is_coordinato
     The first coordinator gives a ledger that has no version its own newest, since no earlier release has used it.
     One that has accepted a loss may be from before an upgrade was finalised, so the folder's stamp then counts too.
     """
-    span = handshake.offer.span
+    span, stamp = handshake.offer.span, 0
+    with contextlib.suppress(OSError):
+        stamp = await asyncio.to_thread(read_stamp, folder)
     while True:
         with contextlib.suppress(Problem):  # The ledger's client logs what lasts.
             values = (await ledger.transact(read=[VERSION_KEY, LOSS_KEY])).values
+            stamped = stamp if LOSS_KEY in values and stamp >= span.oldest else 0
             if not (found := values.get(VERSION_KEY)) and is_coordinator:
-                found = await _swap(ledger, None, span.newest)
+                found = await _swap(ledger, None, stamped or span.newest)
             break
         await asyncio.sleep(_AGAIN_S)
     if found is None:
@@ -53,10 +56,7 @@ async def join(ledger: Ledger, handshake: Handshake, folder: Path, is_coordinato
         remedy = "Upgrade slicefarm" if version > span.newest else "Finalise the upgrade to the release before it first"
         detail = f"The cluster has version {version}, and {handshake.offer.release} needs {span}. {remedy}."
         raise IncompatibleError(503, "unavailable", detail)
-    handshake.learn(version)
-    if LOSS_KEY in values:
-        with contextlib.suppress(OSError):
-            handshake.learn(await asyncio.to_thread(read_stamp, folder))
+    handshake.learn(max(version, stamped))
 
 
 async def keep_recorded(ledger: Ledger, handshake: Handshake, on_version: Callable[[int], None]) -> NoReturn:

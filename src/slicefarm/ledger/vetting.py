@@ -216,7 +216,7 @@ class Vetter:
             self._complaints.add("Serving no node", refusal)
             raise refusal
         if self._is_unproven(lineage.ancestors, stamps):
-            can_tell = generation.is_cold or witnesses.KEPT in stamps  # Or a long dead node would stop an upgrade.
+            can_tell = generation.is_cold or witnesses.were_kept(_last(stamps, self._machines), lineage, stamps)
             awaited = {name for name in missing if can_tell and witnesses.is_witness(name, stamps)}
             started_at = lineage.ancestors[-1].last_stamp
             stores = {name for name in missing if name in self._stores and stamps.get(EXCUSED + name, 0) <= started_at}

@@ -12,11 +12,12 @@ from collections import Counter
 from collections.abc import Iterable
 
 from slicefarm.ledger.attendance import Stamps
+from slicefarm.ledger.lineage import Lineage
 from slicefarm.ledger.protocol import ACCEPTER, EXCUSED
 
 _BACK, _READS = "back\0", "reads\0"
-KEPT = "witnesses\0"
-"""A ledger without this note was last run by 0.9.0, which excused nobody."""
+_KEPT = "witnesses\0"
+"""Each generation that keeps witnesses notes that."""
 _ROUND_S = 1.0
 _SILENT_ROUNDS = 5
 """They pass only while a node is served, so a ledger that pauses excuses nobody."""
@@ -30,10 +31,11 @@ class Witnesses:
     def __init__(self) -> None:
         self._served_at, self._given = dict[str, float](), Counter[str]()
         self._at_last_round, self._silent_rounds = dict[str, int](), Counter[str]()
-        self._round_at = -math.inf
+        self._round_at, self._first_given = -math.inf, 0
 
     def served(self, name: str, asked_at: float, stamp: int) -> None:
         self._served_at[name], self._given[name] = asked_at, max(self._given[name], stamp)
+        self._first_given = self._first_given or stamp
 
     def is_surely_one(self, name: str, now: float) -> bool:
         return now - self._served_at.get(name, -math.inf) < _STILL_A_WITNESS_S
@@ -45,7 +47,7 @@ class Witnesses:
 
     def excuses_due(self, names: Iterable[str], stamps: Stamps) -> list[str]:
         """The notes that end a round."""
-        notes = [KEPT] * (KEPT not in stamps)
+        notes = [_KEPT] * (stamps.get(_KEPT, 0) < self._first_given)
         for name in names:
             last = max(stamps.get(kind + name, 0) for kind in ("", _BACK, _READS))
             self._silent_rounds[name] = self._silent_rounds[name] + 1 if self._at_last_round.get(name) == last else 0
@@ -68,6 +70,11 @@ class Witnesses:
             for each, stamp in given.items()
             if is_witness(each, stamps) and stamp >= max(stamps.get(_BACK + each, 0), stamps.get(ACCEPTER, 0))
         ]
+
+
+def were_kept(last_call: int, lineage: Lineage, stamps: Stamps) -> bool:
+    """By the generation that served this call. 0.9.0 excused nobody."""
+    return _KEPT in stamps and not any(stamps[_KEPT] <= each.last_stamp < last_call for each in lineage.ancestors)
 
 
 def is_witness(name: str, stamps: Stamps) -> bool:

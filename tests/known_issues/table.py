@@ -17,6 +17,10 @@ OPEN_BUGS = {
     ],
     "Two senders can mix one scan": [
         Plain("test_senders.py::test_two_acquisitions_that_opened_an_empty_scan_do_not_complete_it"),
+        Plain("test_senders.py::test_a_mixture_gives_no_slice_although_its_store_reports_late"),
+    ],
+    "A bridge's series can wait for flats or darks that were never taken": [
+        Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),
     ],
     "A bridge that is behind loses its queue if it is killed": [*shared("detectors/killed_pva_bridge_loses_frames")],
     "Faulty input can go unnoticed": [

@@ -3,7 +3,7 @@
 The names of plain tests say what should hold, and does not.
 """
 
-from tests.known_issues.rows import Plain
+from tests.known_issues.rows import Plain, shared
 
 OPEN_BUGS = {
     "A rebuild can leave out a retaken frame": [
@@ -15,6 +15,14 @@ OPEN_BUGS = {
     "A re-run of a series can lose part of its recipe": [
         Plain("test_series.py::test_a_thin_reruns_volume_keeps_its_measured_angles_when_the_original_is_deleted"),
     ],
+    "Two senders can mix one scan": [
+        Plain("test_senders.py::test_two_acquisitions_that_opened_an_empty_scan_do_not_complete_it"),
+        Plain("test_senders.py::test_a_mixture_gives_no_slice_although_its_store_reports_late"),
+    ],
+    "A bridge's series can wait for flats or darks that were never taken": [
+        Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),
+    ],
+    "A bridge that is behind loses its queue if it is killed": [*shared("detectors/killed_pva_bridge_loses_frames")],
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
         Plain("test_guesses.py::test_a_range_of_angles_is_not_stretched_over_a_scan_that_stopped_early"),
@@ -31,6 +39,9 @@ OPEN_BUGS = {
     "The report can mislead": [
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
     ],
+    "Some of the operator's links can be revoked only by their URLs": [
+        Plain("test_links.py::test_the_link_in_a_redirect_for_the_operator_can_be_revoked_without_its_url"),
+    ],
     "Accepted scans can be late": [
         Plain(
             "test_long_runs.py::test_a_fast_series_on_four_shared_cores_keeps_up_at_the_least_stride_that_is_accepted"
@@ -38,6 +49,12 @@ OPEN_BUGS = {
         Plain(
             "test_long_runs.py::test_slow_stores_acknowledge_an_accepted_scans_frames_before_the_detectors_buffer_is_full"
         ),
+        Plain("test_long_runs.py::test_a_crowd_of_readers_delays_no_sender_with_one_connection"),
+        Plain("test_long_runs.py::test_twenty_workers_on_two_cores_repeat_few_rows_of_a_series"),
+        Plain("test_sharing.py::test_the_first_of_three_scans_gets_more_than_a_third_of_a_slow_disk"),
+    ],
+    "A group can run more than its share of the scans": [
+        Plain("test_sharing.py::test_a_group_whose_stalled_scans_resume_runs_only_its_share"),
     ],
     "Scans that would fit can be refused": [
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),

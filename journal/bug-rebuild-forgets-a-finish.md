@@ -7,6 +7,7 @@ Found by a model that tested restores from outside.
 **Cause.** Only the next audit told the stores of its end.
 
 **Fix.** `finish` saves the declaration on two machines before it answers, as a deletion does its tombstone.
+The first form skipped a series with no frame yet, as a model that tested it from outside found.
 
 **Cost.** One small synced write. If the stores do not take it within a second, `finish` succeeds all the same, and the audit writes it later.
 

@@ -328,3 +328,17 @@ The first guess for seed 15 was that its scan had stalled before capped workers 
 The histories had the answer: every scan that hung had one flat.
 
 `overload --scarce stores` ran out of time on 0cba8444, with most of the machine idle. So a busy machine is not its only trouble.
+
+## Misplaced copies, and the open seeds
+
+These ran one at a time, on three cores of a busy machine, on several commits between 0.9.0 and f25b26c3.
+
+| Run | Outcome |
+|---|---|
+| `campaign`, seed 1 | It passed twice. Once it ran out of time while other tests shared its cores. Once, on other cores, it [kept a deleted scan](bug-deleted-archived-scan-stays-on-an-old-disk.md). Only the last pass had that fix |
+| `campaign`, seed 15, with its wide scans of one flat again | Passed |
+| `lost_rack,two_disks,join,leave`, seeds 101 and 104 | Each passed twice |
+| `silent_rack,shared_machine,moved_store,cancelled_series`, seeds 1 to 3 | Passed |
+| `series`, seed 1, and seed 2 with `flip,partition,one_way,pair,power` | Passed, with the disks audited and stalls judged |
+
+Each of the four new kinds also ran once against 0.9.0. `silent_rack` made it lose four frames. The other three did not show the bugs that they were written for, so a pass of theirs proves less than those bugs' own tests.

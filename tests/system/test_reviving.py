@@ -169,14 +169,19 @@ def test_a_frame_that_got_503_does_not_hide_the_one_that_was_acknowledged_in_its
         assert farm.get(path).content == scan.frames["flats"][0].tobytes()
 
 
-def test_the_stores_have_a_series_end_once_its_finish_is_answered(tmp_path):
+@pytest.mark.parametrize("is_early", [False, True])
+def test_the_stores_have_a_series_end_once_its_finish_is_answered(tmp_path, is_early):
     series = many.random_series(30)
     with running(folder := tmp_path / "farm", coordinators=1, stores=3) as farm:
-        many.begin(farm, series)
+        farm.open(series)
+        if is_early:
+            assert many.finish(farm, series, 24).ok
+            eventually(lambda: not farm.cluster()["audits_pending"])
+        farm.send(series, [slot for slot in series.slots if slot[0] != "projections"])
         farm.kill("worker-0")
         many.send(farm, series, range(24))
         farm.signal("store-2", signal.SIGSTOP)  # Audits wait for it.
-        assert many.finish(farm, series, 24).ok
+        assert is_early or many.finish(farm, series, 24).ok
         for node in ("coordinator-0", "store-2"):
             farm.kill(node)
     lose_ledger(folder, None)

@@ -25,7 +25,7 @@ async def declare(term: Term, scan: Stored, listings: Mapping[str, Listing]) -> 
     if not takes_frames(scan.header):
         return
     lacking, is_first_rest = list[BlobBatch](), scan.header.phase == "stalled" and not scan.header.is_labelled
-    if scan.saved_frames and not is_inner(scan.id):
+    if _is_worth_declaring(scan) and not is_inner(scan.id):
         latest = latest_declaration(sound_copies(listings, "declaration"))
         with contextlib.suppress(Problem):  # The repairs of frames must not wait for it.
             if isinstance(scan, Series):
@@ -46,7 +46,7 @@ async def declare(term: Term, scan: Stored, listings: Mapping[str, Listing]) -> 
 async def declare_end(term: Term, series: Series) -> None:
     """Before a `finish` is answered, so that no rebuilt ledger undoes it. On full stores, an audit sees to that."""
     await term.settle()
-    if takes_frames(series.header) and series.saved_frames:
+    if takes_frames(series.header) and _is_worth_declaring(series):
         batch, hedger = (
             pack_declaration(_brought_up_to_date(None, series)),
             Hedger(machine_of=term.stores.members.machine_of),
@@ -72,6 +72,11 @@ async def end_as_declared(term: Term, series: Series, declaration: Declaration |
             if problem.status != 409:
                 raise
             term.farm.audits.add(series.id)
+
+
+def _is_worth_declaring(scan: Stored) -> bool:
+    """A series may be finished before its first frame, and the stores' own declaration has no end."""
+    return bool(scan.saved_frames or (isinstance(scan, Series) and scan.course.end))
 
 
 def _plain(scan: Stored) -> Declaration:

@@ -12,9 +12,13 @@ The report drops a row's centre that the review contradicts. Scans of `fourier-8
 
 | 1,480 hard scans, of seeds that nothing was tuned to (from 5000) | 0.9.0 | Now |
 |---|---|---|
-TABLE
+| Right | 1,084 | 1,083 |
+| Right, doubted | 246 | 284 |
+| Wrong, doubted | 135 | 109 |
+| Refused | 8 | 4 |
+| **Wrong, with no doubt** | 7 | 0 |
 
-They are the families of `experiments.centers.hidden` and `drifting`, and the sound scans of `experiments.checks`. No right centre moved.
+They are the families of `experiments.centers.hidden` and `drifting`, and the sound scans of `experiments.checks`. No right centre moved. One wrong, doubted one became a refusal.
 Of 393 bands and crops of the tooth and the pin, one centre changed, from 6.3 columns off to 0.3.
 
 ## Failed attempts
@@ -29,7 +33,7 @@ Of 393 bands and crops of the tooth and the pin, one centre changed, from 6.3 co
 - The search that ignores the inside of opaque parts overruled right centres, by up to 194 columns. It now gives only a doubt, unless no centre was found at all.
 - Scans that 0.9.0 had accepted got the new centre.
 
-**Cost.** A search of those scans takes about a fifth longer, and reads one more block of up to 192 projections. Of 744 centres that are 4 columns off, the report names 464, where it named 474. Its false advice fell from 10 to 3.
+**Cost.** A search of those scans takes a fifth to a third longer, and reads one more block of up to 192 projections. Of 744 centres that are 4 columns off, the report names 464, where it named 474. Its false advice fell from 10 to 3.
 
 **Still open.** Half a turn of a sample that is wider than the view has only its seam, and gets no review. A doubted centre is still used, since most are right and a sound scan must not be refused.
 

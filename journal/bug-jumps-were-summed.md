@@ -16,7 +16,7 @@ Scans of `fourier-8` keep their bytes, and so do those with a step of over 2.1 d
 | 33 to 59 leading flats | 0 | 330 | 0 |
 | Flats after the sample was out of view | 0 | 420 | 0 |
 
-No verdict changed in 7,046 rows of sound scans of new seeds, and no slice in 393 bands and crops of the tooth and the pin.
+No verdict changed in 7,046 rows of sound scans of new seeds, and no slice in 393 bands and crops of the tooth and the pin. Those ran before the rules were narrowed, as below.
 
 **Wrong guesses.** The sample of a half acquisition first passed for a shutter after leading flats, so a blocker needs a sharp edge.
 A model testing from outside showed a sound, thin sheet that lost 60 projections as it turned edge on. A jump must now be five times the steps on both sides of it, and a blocker must reach an end of the row. None of 4,000 such sheets loses a projection to these rules.

@@ -32,12 +32,12 @@ OPEN_BUGS = {
         Plain("test_spoilt_scans.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
         Plain("test_spoilt_scans.py::test_many_flats_among_the_first_projections_do_not_spoil_the_slice"),
         Plain("test_spoilt_scans.py::test_partly_blocked_views_do_not_spoil_the_slice"),
-        Plain("test_spoilt_scans.py::test_a_scans_only_flat_is_doubted_if_it_is_the_first_projection"),
-        Plain("test_spoilt_scans.py::test_the_tilt_of_a_wide_sample_with_pores_near_the_noise_is_a_finding"),
-        Plain("test_spoilt_scans.py::test_wrong_angles_are_a_finding_behind_a_wide_dense_sample"),
+        Plain("test_spoilt_scans.py::test_a_slight_tilt_of_a_wide_sample_is_a_finding"),
+        Plain("test_spoilt_scans.py::test_shuffled_frames_of_a_faint_wide_sample_are_a_finding"),
     ],
     "The report can mislead": [
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
+        Plain("test_science.py::test_the_right_centre_of_a_faint_sample_in_a_furnace_is_not_called_wrong"),
     ],
     "Some of the operator's links can be revoked only by their URLs": [
         Plain("test_links.py::test_the_link_in_a_redirect_for_the_operator_can_be_revoked_without_its_url"),

@@ -31,7 +31,7 @@ from slicefarm.model.errors import unavailable
 from slicefarm.model.measured import less_many_turns
 from slicefarm.model.messages.work import Preview, Task
 from slicefarm.model.messages.workers import StandIns
-from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
+from slicefarm.model.scan import FRAME_KINDS, USUAL_DEADLINE_S, FrameKind, ScanSettings, slot
 from slicefarm.model.sectors import in_sectors, with_found_center
 from slicefarm.model.segments import outer_id
 from slicefarm.net.complaints import Complaints
@@ -179,9 +179,10 @@ class Previewer:
             self._under_way[scan.id, row] = task, job
 
     def _tails_before(self, scan: KnownScan) -> list[Job[Pixels]]:
-        """The jobs of earlier scans that have all their frames."""
-        jobs = itertools.takewhile(lambda job: outer_id(job.scan.id) != outer_id(scan.id), self._conveyor.jobs.values())
-        return [job for job in jobs if not job.scan.left_s]
+        """The jobs of earlier scans that have all their frames. One with a long deadline can wait."""
+        scans = itertools.takewhile(lambda it: outer_id(it.id) != outer_id(scan.id), self._conveyor.scans.values())
+        urgent = {it for it in scans if not it.left_s and it.settings.deadline_s <= USUAL_DEADLINE_S}
+        return [job for job in self._conveyor.jobs.values() if job.scan in urgent]
 
     def _gives_way(self, scan: KnownScan) -> bool:
         return time.monotonic() < self._tails_paid_at_s and bool(self._tails_before(scan))

@@ -46,11 +46,20 @@ def orders_for(
         if open_scans[scan.id] is scan and (_searches(worker, scan) or scan.previews.wanted((), worker.report.boot)):
             tasks_of.setdefault(scan, [])
     news = list[ScanNews]()
-    for scan, own in tasks_of.items():
+    for scan in _in_order(tasks_of):
         with containing(scan):  # A worker drops the tasks of a scan that has no news.
-            news.append(_news(worker, scan, own, begun, fleet))
+            news.append(_news(worker, scan, tasks_of[scan], begun, fleet))
     tasks, crowding = list(worker.leases), fleet.crowding if tasks_of else {}
     return WorkerOrders(term, tasks, news, fleet.stores_to_avoid, fleet.hold_of(worker), fleet.link_probe, crowding)
+
+
+def _in_order(tasks_of: Mapping[Scan, list[Task]]) -> list[Scan]:
+    """One that is only previewed here gets its place too, since its previews give way to those before it."""
+    scans = [scan for scan, own in tasks_of.items() if own or not scan.previews.any_wanted]
+    for scan in (scan for scan, own in tasks_of.items() if not own and scan.previews.any_wanted):
+        later = (place for place, other in enumerate(scans) if other.header.order > scan.header.order)
+        scans.insert(next(later, len(scans)), scan)
+    return scans
 
 
 def _searches(worker: Worker, scan: Scan) -> bool:

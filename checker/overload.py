@@ -28,7 +28,7 @@ BATCHES = (1, 9)
 AGAIN_S = 0.5
 EARLY_SCANS = 3
 EARLY_SECONDS = 8.0
-EARLY_LOAD = 0.8
+EARLY_LOAD, MOST_EARLY_SECONDS = 0.8, 32.0
 """Of what starved stores were seen to save. They must refuse scans whose frames would outrun them for long."""
 RUSH_S = 100.0
 """Long enough that accepting everything would miss the deadline."""
@@ -95,7 +95,7 @@ async def run_overload(client: Client, gups: float | None, starved_stores: bool 
             # Starved stores need about 45 s for the large batch, which leaves no room to lose one of them.
             large_s = await time_batch(history, send, BATCHES[1], must_fit=not starved_stores)
             scan_s, left = (large_s - small_s) / (BATCHES[1] - BATCHES[0]), 2 / 3
-        early_s = max(EARLY_SECONDS, starved_stores * EARLY_SCANS * scan_s / EARLY_LOAD)
+        early_s = min(max(EARLY_SECONDS, starved_stores * EARLY_SCANS * scan_s / EARLY_LOAD), MOST_EARLY_SECONDS)
         slow = dataclasses.replace(template, fps=len(template.frames) / early_s)
         await offer(slow, "alone", EARLY_SCANS, every_s=0.2)
         hot_reader = asyncio.create_task(browse(client, accepted, rng, per_s=200 if gups else 20))

@@ -69,3 +69,5 @@ Those three send 909 frames in 8 s, which is 21 s of saving. Their frames would 
 The check then kept every promise, with a delay of 0.20 s and a worst tail of 8.5 s, in one run. At 95%, in a shortened run, one scan of the six was refused.
 
 **Why it ran out of time.** Such stores take the ten timed scans one at a time. At the 13 to 20 frames a second of a busy machine, those alone are 150 to 230 s of the 400, and the other phases need about 190. That is reckoned, since no run here ran out of time.
+
+A model that reviewed this change held that quicker stores could pass the old form. So that stays as an expected failure, and the paced scans take at most 32 s.

@@ -58,6 +58,11 @@ OPEN_BUGS = {
     ],
     "Scans that would fit can be refused": [
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),
+        Plain(
+            "test_long_runs.py::"
+            "test_stores_with_far_less_than_a_core_take_three_scans_of_eight_seconds_and_make_none_late"
+        ),
+        Plain("test_sharing.py::test_a_scan_that_fits_if_its_frames_come_in_order_is_accepted"),
     ],
     "Memory can leak": [
         Plain("test_long_runs.py::test_memory_open_files_and_tails_stay_level_through_a_long_day"),

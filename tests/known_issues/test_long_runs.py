@@ -29,8 +29,8 @@ def need_cgroups():
         pytest.skip("It needs root and cgroup v1")
 
 
-def broken_promises(out, *arguments):
-    command = [sys.executable, "-m", "checker", *arguments, "--out", out]
+def broken_promises(out, *arguments, program=("-m", "checker")):
+    command = [sys.executable, *program, *arguments, "--out", out]
     done = subprocess.run(command, cwd=HERE.parents[1], capture_output=True, text=True)
     print(done.stdout, done.stderr)
     broken = set(re.findall(r"(?m)^BROKEN (\w+):", done.stdout))
@@ -121,3 +121,12 @@ def test_twenty_workers_on_two_cores_repeat_few_rows_of_a_series(shared):
         run(shared / "bugs/admission/series_backlog_is_backed_up.py")
     finally:
         os.sched_setaffinity(0, cores)
+
+
+@by_chance
+def test_stores_with_far_less_than_a_core_take_three_scans_of_eight_seconds_and_make_none_late(tmp_path):
+    need_cgroups()
+    unpaced = "import checker.overload as it; it.MOST_EARLY_SECONDS = it.EARLY_SECONDS; import checker.__main__"
+    broken = broken_promises(tmp_path, "overload", "--scarce", "stores", program=("-c", unpaced))
+    with the_bug():
+        assert not broken & {"deadline_met", "earlier_scans_undelayed", "everything_finishes"}

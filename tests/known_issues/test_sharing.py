@@ -3,6 +3,7 @@
 import contextlib
 
 from slicefarm.model.errors import Problem
+from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import Stage, settings
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.store.test_gate import first_scans_share
@@ -27,3 +28,12 @@ async def test_the_first_of_three_scans_gets_more_than_a_third_of_a_slow_disk():
     share = await first_scans_share(3)
     with the_bug():
         assert share > 1.2 / 3
+
+
+@open_bug
+def test_a_scan_that_fits_if_its_frames_come_in_order_is_accepted():
+    stage = BusyStage(3, gups=0.02)
+    with contextlib.suppress(Problem):
+        stage.accept("g/a", settings(39, 256, 720, fps=15, deadline_s=15))
+    with the_bug():
+        assert stage.farm.catalog.active()

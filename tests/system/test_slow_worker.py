@@ -1,15 +1,18 @@
-"""A worker under a noisy neighbour costs no deadline. It needs free cores, so it runs only with SLICEFARM_LONG=1."""
+"""A worker under a noisy neighbour costs no deadline. It needs free cores, so only a long run fails for it."""
 
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from signal import SIGCONT, SIGSTOP
 
 import pytest
 
-from tests.known_issues import test_long_runs as long_runs
 from tests.system.scans import random_scan
 
-pytestmark = long_runs.pytestmark
+pytestmark = [
+    pytest.mark.slow,
+    pytest.mark.xfail(not os.environ.get("SLICEFARM_LONG"), reason="Busy cores", strict=False),
+]
 FPS, DEADLINE_S = 30, 15
 
 

@@ -57,6 +57,14 @@ def kill_while_upgrading(folder):
         pass
 
 
+def kill_while_finalising(folder):
+    """Every node dies as soon as the ledger has the new version."""
+    with reopened(folder) as farm:
+        eventually(lambda: farm.ask("POST", "/v1/cluster/finalize").ok)
+        for name in farm.nodes:
+            farm.signal(name, signal.SIGKILL)
+
+
 def has_layers(blobs):
     """These slices have one strip each, so a second block is a second layer."""
     return any(magic == STRIPS_MAGIC and blocks > 1 for magic, blocks, _ in map(HEADER.unpack_from, blobs))
@@ -70,11 +78,9 @@ def test_answers_last_through_an_interrupted_upgrade_and_two_restarts(tmp_path, 
     if "0.6.0" <= releases <= "0.8.0":
         assert has_layers(copy.read_bytes() for copy in copies_in(folder / "store-0") if "slices" in copy.name)
         assert has_layers(file.read_bytes() for file in folder.glob("archive/*/slices.*"))
-    if not (needs_finalising := releases >= "0.9.0"):
-        kill_while_upgrading(folder)
+    (kill_while_upgrading if releases < "0.9.0" else kill_while_finalising)(folder)
     with reopened(folder) as farm:
-        if needs_finalising:
-            eventually(lambda: farm.ask("POST", "/v1/cluster/finalize").ok)
+        assert farm.get("/v1/cluster/versions").json()["version"] == KNOWN.newest
         found = all_answers(farm)
         assert found.keys() == released.keys()
         for name, told in released.items():

@@ -25,7 +25,7 @@ The ends of half a turn must mirror in their finest lasting details, which no be
 The first six rows are from `python -m experiments.checks.order --seeds 60 --first-seed 3000`, whose seeds were not tuned to. It ran before the test of tilts was added.
 
 **Failed attempts.** Looking for each frame's nearest other one named 2 more of 60 with shuffled frames. A faint sample has as few patterns as a flickering beam, so it was dropped.
-Counting 32 bins as independent blamed 9 of 15 flickering beams. One row's details fail to mirror by chance in about 1 of 90 scans, so that test needs four rows.
+Counting 32 bins as independent blamed 9 of 15 flickering beams. One row's details fail to mirror by chance in about 1 of 90 scans, so that test needs four rows. It also blamed 5 of 393 parts of the real scans, until it ignored details that stay in their columns. That limit was set on those parts, and has no test of its own.
 
 **Still open.** Shuffled frames of a faint sample, a slight tilt of a wide one, and those two sets of flats have expected failures. The size of a tilt was not worked on.
 

@@ -243,6 +243,11 @@ class Views:
             return None
         apart = np.abs(np.mod(self.angles_deg - self.angles_deg[[0, self.opposite], None] + 180, 360) - 180)
         ends = self._fine[np.argsort(apart, kind="stable")[:, :_NEAREST]]
+        further = self._fine[np.argsort(apart, kind="stable")[:, len(self._fine) // 8 :][:, :_NEAREST]]
+        both = (some - self._fine.mean(axis=0) for some in (ends, further))
+        one, other = (_blurred(some - _blurred(some, 5 * size), size) for some in both)
+        if 2 * (one * other).sum() > _LASTING / 2 * (one * one + other * other).sum():
+            return None  # It stays in its columns, as the rim of a round sample or a stripe does.
         shares = []
         for lines in (ends - self._fine.mean(axis=0), ends):  # What stands still may be the sample's, or not.
             grain = lines - _blurred(lines, 5 * size)

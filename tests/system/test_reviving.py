@@ -219,3 +219,24 @@ def test_running_archived_and_deleted_series_are_as_they_were_after_a_restore(tm
         for number in range(3):
             farm.check(many.volume(going, number))
         eventually(lambda: farm.cluster()["health"]["level"] == "ok", patience_s=60)
+
+
+def test_a_following_rerun_keeps_its_report_if_its_restored_series_is_finished_before_the_rebuild(tmp_path):
+    path = scan_path((series := many.random_series(24)).name)
+    with running(folder := tmp_path / "farm", 1) as farm:
+        many.begin(farm, series)
+        many.send(farm, series, range(24))
+        assert farm.ask("PUT", f"{path}/reruns/again", json={"filter": "hann", "deadline_s": 3000}).ok
+        eventually(lambda: farm.get("/v1/scans/tests/again").json()["final_volumes"] == 2)
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        assert many.finish(farm, series, 24).ok
+        farm.wait(series)
+        eventually(lambda: farm.get("/v1/scans/tests/again").json()["state"] == "complete")
+        before = farm.get("/v1/scans/tests/again/recipe").json()
+    lose_ledger(folder, backup)
+    with running(folder, 1) as farm:
+        assert many.finish(farm, series, 24).ok
+        eventually(lambda: farm.get("/v1/scans/tests/again").json()["volumes"] == 2)
+        rebuild(farm)
+        eventually(lambda: farm.get("/v1/scans/tests/again").json()["state"] == "complete")
+        assert farm.get("/v1/scans/tests/again/recipe").json() == before

@@ -112,6 +112,8 @@ class Lifecycle:
 
     def _complete_if_whole(self, series: Series) -> bool:
         is_whole = not (series.unsaved or series.volumes_left) and bool(series.origin or series.course.end is not None)
+        if series.origin and self._staffing.may_have_ended(series):  # A rebuild leaves a complete one as it is.
+            return is_whole
         if is_whole and not series.header.ended and not any(each.partial for each in series.tallies):
             self._tails.about_to_complete(series)
             self._catalog.change_phase(series, "complete")

@@ -12,7 +12,7 @@ coordinator saw. It also took any running node's word, even if that had been cut
 also saves its mark before it confirms a write, so a crash cannot hide the last second. The first rule stays, for witnesses that share the reverted disk.
 
 A model testing that fix found that an upgrade from 0.9.0 then waited for a store that had long been dead, since 0.9.0 excused nobody. Such a ledger now waits for its witnesses only at a cold start. The note that tells them apart at first outlasted going back to 0.9.0, so each generation now writes it.
-It found two more stops. A node whose disk hung showed its mark, but counted as heard only once it had saved the new token. And `serve-without` excused no node beside a fifth member if the other four had gone on already.
+It found two more stops. A node whose disk hung showed its mark, but counted as heard only once it had saved the new token. And `serve-without` excused no node beside a fifth member if the other four had gone on already, or were just doing so.
 
 | Option that lost | Why |
 |---|---|

@@ -457,15 +457,15 @@ async def test_a_cold_start_without_two_stores_waits_for_the_operator_s_word(rig
         assert await everything(coordinator) == records
 
 
-@pytest.mark.parametrize("members", [3, 5])
-async def test_the_operator_s_word_on_a_member_holds_for_the_nodes_on_its_host(tmp_path, members):
+@pytest.mark.parametrize(("members", "is_late"), [(3, False), (5, False), (5, True)])
+async def test_the_operator_s_word_on_a_member_holds_for_the_nodes_on_its_host(tmp_path, members, is_late):
     with running_rig(tmp_path, members) as rig:
         await rig.serving()
         async with nodes_of(rig) as (_, _, writer):
             records = await write_records(writer, "kept", 1)
         rig.kill(*rig.members)
         rig.start(*rig.members[1:])
-        if members == 5:  # They go on by themselves.
+        if is_late:  # Five go on by themselves.
             await rig.serving(*rig.members[1:])
         await serve_without(rig.config, ["ledger-0"])
         await assert_served_without_b(rig, records)

@@ -93,6 +93,9 @@ class Launcher:
             if starting := [name for name in names if name not in disks and name not in excused]:
                 raise unavailable(f"{starting[0]} has not read its disk. Start it, and try again.")
             raise Problem(409, "conflict", f"The ledger cannot be sure to lose nothing. {obstacle}")
+        is_busy = any(not status.disk for name, status in statuses.items() if name not in excused)
+        if is_busy or isinstance(rules.plan_founding(names, disks, {}), rules.Found):
+            raise unavailable("The members are starting etcd.")  # Its founder would miss the word, so it is repeated.
         self._report = msgspec.structs.replace(self._report, excused=sorted({*self._report.excused, *excused}))
         return message_response(None)
 

@@ -11,55 +11,77 @@ This is the state of every bug that is known in a298c45c, or was found in its fi
 | a298c45c | 6.61, 3.18, 2.26 | 245, 186, 171 |
 | d53b558f | 3.64, 2.64, 2.01 | 199, 183, 172 |
 
-The runs differ by more than the versions do.
+With one coordinator, and so with SQLite, a later commit gave this. Every slice was right again.
+
+| Commit | Tail, s | The nodes' core-seconds | Recording a frame, ms | Acknowledgements at p50, s |
+|---|---|---|---|---|
+| a298c45c | 7.45, 3.74, 2.35 | 254, 188, 180 | 7, 48, 54 | 2.89, 0.25, 0.27 |
+| 7a4b7658 | 4.05, 2.64, 2.19 | 192, 176, 171 | 73, 120, 108 | 0.44, 0.39, 0.36 |
+
+Tails and CPU differ more between runs than between versions. Recording a frame takes about twice as long, probably because a store now saves its mark first. The data was in memory, so a real disk's sync comes on top.
 
 A followed scan's tail rose from about 1 s to between 4.0 and 6.6 s, which was not timed in turn. Each entry has its other costs.
 
 ## New bugs
 
 Models found these while testing from outside. Their records of requests under faults showed no lost frame and no wrong slice, and nearly all finds came from reading the code.
-**Every group of fixes that was tested had bugs of its own.** The worst was a trial's deletion that spread to real stores. The fixes of those last finds have not been tested from outside in their turn.
+**Every group of fixes that was tested had bugs of its own.** The first eight models found 45. Of the next nine, three found 20 in new parts, and six found 33 in the latest fixes.
+Those included a sound sheet that lost 60 views, a sound fly scan that lost 200 projections, and `watch` cancelling another command's scan. Most fixes of those 33 have not been tested from outside in their turn.
 
 The [further entries](#further-entries) tell of those that are fixed. These are not:
 
 | Bug | State |
 |---|---|
-| A volume of a re-run loses its measured angles and skipped frames once the original is deleted | Not tried. It needs a new stored format |
-| `rebuild` leaves out a frame if another store had answered 503 for other pixels in its place | Fixed only where one store saw both |
-| Five ledger members wait for all of three that were down at once | Fixed only for restarts in turn |
-| A new leader forgets which scans overran their forecasts | Fixed only for a surplus of frames |
-| A ripple in the stage's speed hides an ignored trigger from the pvAccess bridge | Fixed only for slow ripples |
-| Late stamps that catch up slowly are taken for an ignored trigger | Not fixed. The fix above makes it a little likelier |
+| A volume of a re-run loses its measured angles once the original is deleted | Fixed only for up to 16 angles a slice |
+| `rebuild` leaves out a frame if another store had answered 503 for other pixels in its place | Open if the two share no store, and no leader has seen both |
+| A ripple in the stage's speed hides an ignored trigger from the pvAccess bridge | Open if the stamps scatter too |
+| A group's resumed scans exceed its share | They keep no other group out now |
+| A sound file that begins with a wide step from 0 is refused | Rarer now. It is the price of [finding unwritten angles](bug-angles-guessed-in-files.md) |
+| One of two heights is refused, if its frames also fit a stage that turned on | The refusal gives the flag for each reading |
+| zarr-python 2 reads zeros, and tensorstore follows no redirect | The readers cause both. Only documented |
 
 ## Changed checks
 
-A model that wrote none of them read every change to the checks of a298c45c, up to 3c81c31e. Four were weaker, and its stricter forms have replaced them. One had hidden a real bug: a scan's declaration could rest on a drained store.
-It has two doubts left. The checker permits a declaration but does not require one, and the open bugs' shared scripts do not fail the run when they pass.
-It has not read the later changes: five tests of the page, and those of roles and of the OpenAPI document.
+Models that wrote none of them read the changes to the checks of a298c45c, up to f495d9ac. The first found four weaker ones, and its stricter forms have replaced them. One had hidden a real bug.
+The second named eight. Nobody has read what was done about those, or the later changes to the tests of the engine and the report.
+
+| Weaker | Since then |
+|---|---|
+| `overload --scarce stores` paces its lone scans to what the stores can save | The old pace is an expected failure. Only the new one passes |
+| `slow_worker_never_backed_up` was replaced by a long run | Its refusal is an expected failure |
+| A series without darks was let wait | It is an expected failure again |
+| `two_senders_mix_one_scan` cannot pass, and its replacements declare 0.5 frames a second | A store's late report is an expected failure. No real run has an ordinary rate |
+| Two tests of attendance excused the absent node first | A stricter case was added |
+| Revoking a link needs its URL | That is an expected failure |
+| The upgrade of 0.9.0's data was not interrupted | It is now |
+| Five promises took over exceptions from other pages | `lasting_order` is whole again, and broken. `stalls_reported`, `earlier_scans_undelayed`, `others_get_in` and that on two disks **stay narrowed** |
+
+It accepted the proofs that nothing can be done for an abandoned scan's room, for two old disks, or for triggers without tomoscan, and that flats need no scaling. For the second, `no_orphans` has a new exception.
+It doubts that a series' run allows 900 s to mend damage, that its audit merges folders, and that a `theta` which comes over 10 s late is now missed.
 
 ## What is not verified
 
-- The full CI passed in a clean clone of 40737e31. The one later fix, 80ddc81a, had lint and 1,858 of its 1,870 related tests.
-- 185 of the 188 scripts passed, on d77c41de or d53b558f. That run had no `--control`.
-- Some new tests were never seen to fail: several of series, and those of scratch files, failed mends and restored links.
-- These open bugs have no expected failure: A35, A63, the rest of A17 and A25, A59 on two cores, and audits that repeat while a rack is full.
-- After the review, lines also changed in `checker/judge/copies.py`, and in `table.py` and `conftest.py` of `tests/known_issues`. The system tests of drains, rebuilding and sectors only gained lines.
-- The engine is still `fourier-8`, yet a row with a stuck pixel and late ring removal gets other bytes than in 0.9.0. That calls for a new version, under which 0.9.0's scans must still finish. CI skips the rolling upgrade under load.
+- The 188 scripts last ran together on d53b558f. Since then, on various commits, Keep and Operate passed 50 of 51, Feed 34 of 36, Admit 17 of 17 and Tell 17 of 17. Compute and Finish have not been run again.
+- Of those three failures, `killed_pva_bridge_loses_frames` fails on two cores and passed once on 32. `restored_series_called_unreachable` expects frames to be lost, and has no reviewed replacement.
+- The outside record now judges 163 of the 445 promises. It and the loaded upgrade from 0.9.0 ran on c0fdf17b, before the new engine and the ledger's witnesses.
+- Some new tests were never seen to fail: several of series, joins, triggers and the engine, and those of scratch files, failed mends, restored links, a moved store and `serve-without` among five.
+- The report's latest rule for tilts was tuned on parts of the real scans, and has no test of its own.
+- The faults in [the second list](../docs/known-issues.md#faults-with-no-such-test) have no expected failure.
+- Of the eased checks, A75, A77, A82 to A84, A86 and part of A76 have not been looked at.
 
 ## Leads
 
-These come from reading, or were seen once.
+These come from reading, or were seen once. [Copies](bug-leads-on-copies-and-recovery.md), [the leader](leads-on-the-leader-and-limits.md) and [the connectors](connector-leads.md) have lists of their own.
 
-- Cancelling a restored scan before `rebuild` may drop its frames from after the backup. Audits repeat while a rack is full.
-- Shuffled or interlaced angles passed with no finding in 12 of 16 wide scans of one row.
-- `--select` with one step's angles gives a turned slice if the stage turned on, and a series that goes back and forth gives wrong volumes.
-- Direct writes do not fall back on `EINVAL`, as on a disk with 8 kB sectors.
-- During a change of the secret, the leader believes the key for links that a standby names.
-- A ledger member's move needs a leader that has its old entry. A stale declaration may impose an old end on a series.
-- With one worker silent, a series' tasks failed 530 times with no verdict.
-- `rerun --incomplete` waits on a stalled series that lacks only its last frame.
-- Viewers keep being sent to a store whose viewing process is paused. tensorstore does not follow a link's redirects.
-- A takeover with 60 queued re-runs took 6.6 s on loaded cores, where 5 are promised.
+- `declare_end` hides a failed write, so a `finish` may still be forgotten with the ledger. A cancelled, archived series' report sometimes changes after a restore.
+- After going back to 0.9.0, a re-run's recipe had other angles than its original's, with the same bytes.
+- A sweep of the tilt of a later volume finds another centre than the whole re-run.
+- Before the last changes to the engine, one full turn's right centre was overruled, and two plates lost sound views.
+- A rebuild can forget a pending `archive`. Health showed `unknown_scans` just after one.
+- With two of five ledger members on 0.9.0, four waited for the fifth. A paused one makes recovery take 10 to 18 s.
+- Over 200 scans may be admitted beside resumed ones. A series that awaits its first flat may count as overrun for good.
+- `rerun --incomplete` waits on a stalled series that lacks only its last frame. `watch --export 'out/{name}'` fails for `pin.nxs.h5`.
+- In one overloaded run, most frames timed out for 100 s after the faults had ended.
 
 ## The known bugs
 
@@ -82,12 +104,12 @@ Each linked entry names its tests. A and P are rows of the lists of admitted fau
 | Keep, first | `copies/drained_rack_costs_third_copies` | fixed | [drained-rack-costs-third-copies](bug-drained-rack-costs-third-copies.md) |
 | Keep | `suspected/lost_ledger_drops_unfinished_scans` | fixed | [lost-ledger-strands-unfinished-scans](bug-lost-ledger-strands-unfinished-scans.md) |
 | Keep | `recovery/rebuild_gives_up_on_a_slow_scan` | fixed | [rebuild-invents-volumes](bug-rebuild-invents-volumes.md) |
-| Keep | `suspected/ledger_snapshot_serves_the_past` | its script passes, but A19 is only partly fixed | [snapshot-serves-the-past](bug-snapshot-serves-the-past.md) |
+| Keep | `suspected/ledger_snapshot_serves_the_past` | fixed, but for two rare reverts | [snapshot-serves-the-past](bug-snapshot-serves-the-past.md) |
 | Keep | `copies/missing_copy_waits_for_grace` | fixed | [missing-copy-waits-for-grace](bug-missing-copy-waits-for-grace.md) |
 | Keep | `history/running_series_lacks_third_copies` | fixed | [running-series-lacks-third-copies](bug-running-series-lacks-third-copies.md) |
 | Keep | `outside/failed_mend_waits_for_next_scrub` | fixed | [second-copies-on-a-bare-mount-point](bug-second-copies-on-a-bare-mount-point.md) |
 | Keep | A5, of the kind: Missing copies wait: for another holder's grace, behind a group's small scans, on busy stores, or for the next scrub | fixed |  |
-| Keep | A10, of the kind: Missing copies wait: for another holder's grace, behind a group's small scans, on busy stores, or for the next scrub | partly fixed |  |
+| Keep | A10, of the kind: Missing copies wait: for another holder's grace, behind a group's small scans, on busy stores, or for the next scrub | partly fixed. Passing 90% was tried, and failed |  |
 | Keep | `series/running_series_leaves_the_stores` | fixed | [running-series-leaves-the-stores](bug-running-series-leaves-the-stores.md) |
 | Keep | `outside/rotten_slices_never_recomputed` | fixed | [rotten-slices-never-recomputed](bug-rotten-slices-never-recomputed.md) |
 | Keep | `suspected/upgrade_leaves_lost_slices_lost` | fixed | [lost-slice-of-0.8-stays-lost](bug-lost-slice-of-0.8-stays-lost.md) |
@@ -124,8 +146,8 @@ Each linked entry names its tests. A and P are rows of the lists of admitted fau
 | Compute | P6, P10, of the kind: A re-run of one turn keeps the centre of both. The page sweeps another volume, or re-runs other rows, than those on show | fixed |  |
 | Compute | `sectors/measured_angles_freeze_previews` | fixed | [measured-angles-freeze-previews](bug-measured-angles-freeze-previews.md) |
 | Compute | `commands/sweep_mixes_pictures_of_other_settings` | fixed | [sweep-mixes-pictures](bug-sweep-mixes-pictures.md) |
-| Compute | A13, A14, of the kind: The centre is wrong with no doubt, as in 4 of 30 half acquisitions of parallel sheets, or is not the better one that its warning names | not reached |  |
-| Compute | A15, A20, A26, A27, A30, A32, of the kind: Mislabelled flats, bad frames, a tilt or guessed angles give wrong slices, some with no warning | A27 is partly fixed, and the others were not reached |  |
+| Compute | A13, A14, of the kind: The centre is wrong with no doubt, as in 4 of 30 half acquisitions of parallel sheets, or is not the better one that its warning names | partly fixed: none of 1,480 hard scans is wrong without a doubt, but 109 are with one |  |
+| Compute | A15, A20, A26, A27, A30, A32, of the kind: Mislabelled flats, bad frames, a tilt or guessed angles give wrong slices, some with no warning | partly fixed. Faint samples in flats and shuffled faint frames were tried, and failed. A26 was not reached |  |
 | Compute | `inputs/four_axes_only_in_plain_dxchange` | fixed | [four-axes-only-in-plain-dxchange](bug-four-axes-only-in-plain-dxchange.md) |
 | Compute | `inputs/series_with_both_end_points_refused` | fixed | [series-with-both-end-points-refused](bug-series-with-both-end-points-refused.md) |
 | Compute | `inputs/picked_height_is_called_helical` | fixed | [picked-height-is-called-helical](bug-picked-height-is-called-helical.md) |
@@ -137,7 +159,7 @@ Each linked entry names its tests. A and P are rows of the lists of admitted fau
 | Feed, first | `unattended/submit_mixes_an_overwritten_file` | fixed | [two-acquisitions-in-one-file](bug-two-acquisitions-in-one-file.md) |
 | Feed, first | `suspected/submit_sends_zeros_of_an_emptied_file` | fixed | [two-acquisitions-in-one-file](bug-two-acquisitions-in-one-file.md) |
 | Feed, first | `unattended/refused_file_spoils_a_stalled_series` | fixed | [refused-file-spoils-a-series](bug-refused-file-spoils-a-series.md) |
-| Feed, first | `detectors/two_senders_mix_one_scan` | partly fixed. Its calls are those of a sound resumption | [two-senders-mix-one-scan](bug-two-senders-mix-one-scan.md) |
+| Feed, first | `detectors/two_senders_mix_one_scan` | partly fixed. Its script cannot pass, since its calls are those of a sound resumption | [two-senders-mix-one-scan](bug-two-senders-mix-one-scan.md) |
 | Feed, first | `unattended/follow_locks_the_writer_out` | fixed | [readers-lock-the-writer-out](bug-readers-lock-the-writer-out.md) |
 | Feed, first | `unattended/follow_ends_a_running_scan` | fixed | [running-scan-taken-for-finished](bug-running-scan-taken-for-finished.md) |
 | Feed, first | `unattended/watch_ignores_linked_data_files` | fixed | [running-scan-taken-for-finished](bug-running-scan-taken-for-finished.md) |
@@ -146,7 +168,7 @@ Each linked entry names its tests. A and P are rows of the lists of admitted fau
 | Feed, first | `unattended/watch_skips_scans_by_their_names` | fixed | [watch-skips-scans](bug-watch-skips-scans.md) |
 | Feed, first | `unattended/watch_skips_unreadable_folders` | fixed | [watch-skips-scans](bug-watch-skips-scans.md) |
 | Feed, first | `detectors/pva_frames_out_of_order` | fixed | [pva-frames-out-of-order](bug-pva-frames-out-of-order.md) |
-| Feed, first | `detectors/pva_ignored_trigger_shifts_angles` | fixed in tomoscan's fly scans | [pva-ignored-trigger](bug-pva-ignored-trigger.md) |
+| Feed, first | `detectors/pva_ignored_trigger_shifts_angles` | fixed, unless the stamps are very uneven. Without tomoscan the doubt is listed | [pva-ignored-trigger](bug-pva-ignored-trigger.md) |
 | Feed, first | `detectors/dectris_flats_of_a_missed_scan` | fixed | [dectris-break-overtakes-messages](bug-dectris-break-overtakes-messages.md) |
 | Feed, first | `detectors/pva_darks_of_a_missed_scan` | fixed | [pva-break-leaves-no-trace](bug-pva-break-leaves-no-trace.md) |
 | Feed, first | `detectors/pva_series_cut_short_called_whole` | fixed | [pva-break-leaves-no-trace](bug-pva-break-leaves-no-trace.md) |
@@ -162,13 +184,13 @@ Each linked entry names its tests. A and P are rows of the lists of admitted fau
 | Feed | `detectors/killed_pva_bridge_loses_frames` | fixed, unless the bridge is behind | [killed-pva-bridge-loses-places](bug-killed-pva-bridge-loses-places.md) |
 | Feed | `detectors/damaged_state_strands_spool` | fixed | [damaged-state-strands-spool](bug-damaged-state-strands-spool.md) |
 | Feed | `detectors/unreachable_lender_blocks_later_scans` | fixed | [unreachable-lender-blocks-later-scans](bug-unreachable-lender-blocks-later-scans.md) |
-| Feed | A3, of the kind: A killed bridge loses frames. A damaged file, or one scan's lender, holds up the whole spool | not reached |  |
+| Feed | A3, of the kind: A killed bridge loses frames. A damaged file, or one scan's lender, holds up the whole spool | partly fixed: frames are synced after 1 s |  |
 | Feed | `detectors/pva_early_edit_drops_darks` | fixed | [pva-early-edit-drops-darks](bug-pva-early-edit-drops-darks.md) |
 | Feed | `detectors/unfitting_darks_taken_as_zero` | fixed | [unfitting-darks-taken-as-zero](bug-unfitting-darks-taken-as-zero.md) |
 | Feed | `unattended/watch_resends_a_deleted_scan` | fixed | [watch-mistakes-whose-scan-it-is](bug-watch-mistakes-whose-scan-it-is.md) |
 | Feed | `unattended/watch_resends_all_after_new_flats` | fixed | [watch-mistakes-whose-scan-it-is](bug-watch-mistakes-whose-scan-it-is.md) |
 | Feed | `unattended/watch_is_late_with_a_dead_last_row` | fixed | [running-scan-taken-for-finished](bug-running-scan-taken-for-finished.md) |
-| Feed | `unattended/follow_waits_a_minute_without_theta` | open: a shorter wait would miss late angles |  |
+| Feed | `unattended/follow_waits_a_minute_without_theta` | fixed: it waits 10 s |  |
 | Finish, first | `series/late_frame_deadlocks_the_workers` | fixed | [late-frame-deadlocks-the-workers](bug-late-frame-deadlocks-the-workers.md) |
 | Finish, first | `sectors/closing_flats_jam_staging` | fixed | [closing-flats-jam-staging](bug-closing-flats-jam-staging.md) |
 | Finish, first | `leader/queued_reruns_keep_cluster_leaderless` | fixed | [busy-leader-deposed](bug-busy-leader-deposed.md) |
@@ -206,14 +228,14 @@ Each linked entry names its tests. A and P are rows of the lists of admitted fau
 | Finish | `commands/measured_angles_give_no_running_report` | fixed | [running-report-freezes](bug-running-report-freezes.md) |
 | Finish | `commands/one_missing_frame_freezes_report` | fixed | [running-report-freezes](bug-running-report-freezes.md) |
 | Finish | P7, of the kind: A running scan gets no preview, cuts or report | fixed |  |
-| Finish | A35, A39, A42, A44, of the kind: Requests time out after a loss of power. An upgrade fails a half published scan. A member's recovery is untried, and repairs can take a stalled scan's room | A42 holds. A35 did not show in two runs. A39 and A44 are open |  |
+| Finish | A35, A39, A42, A44, of the kind: Requests time out after a loss of power. An upgrade fails a half published scan. A member's recovery is untried, and repairs can take a stalled scan's room | A35 is put down to the checker. A39 is fixed from 0.8.0 on. A42 holds. A44 has a proof that no fix is possible |  |
 | Operate, first | `recovery/rebuild_invents_volumes` | fixed | [rebuild-invents-volumes](bug-rebuild-invents-volumes.md) |
 | Operate, first | `suspected/takeover_in_rebuild_invents_volumes` | fixed | [rebuild-invents-volumes](bug-rebuild-invents-volumes.md) |
 | Operate, first | `recovery/one_unreadable_folder_stops_rebuild` | fixed | [one-bad-item-stops-rebuild](bug-one-bad-item-stops-rebuild.md) |
 | Operate, first | `outside/rotten_bundle_stops_rebuild` | fixed | [one-bad-item-stops-rebuild](bug-one-bad-item-stops-rebuild.md) |
 | Operate, first | `recovery/rebuild_skips_the_archive` | fixed | [one-bad-item-stops-rebuild](bug-one-bad-item-stops-rebuild.md) |
 | Operate | `recovery/rebuild_forgets_deletions` | fixed | [rebuild-forgets-deletions](bug-rebuild-forgets-deletions.md) |
-| Operate | `suspected/deleted_scan_stays_on_an_old_disk` | fixed, unless two machines get old disks | [rebuild-forgets-deletions](bug-rebuild-forgets-deletions.md) |
+| Operate | `suspected/deleted_scan_stays_on_an_old_disk` | fixed. Two old disks have a proof that no fix is possible | [rebuild-forgets-deletions](bug-rebuild-forgets-deletions.md) |
 | Operate | `suspected/restore_reorders_publications` | fixed | [restore-reorders-publications](bug-restore-reorders-publications.md) |
 | Operate | A90, of the kind: A restore reorders publications, so a reader misses slices | fixed |  |
 | Operate | `recovery/restore_unarchives_a_series` | fixed | [rebuild-invents-volumes](bug-rebuild-invents-volumes.md) |
@@ -245,7 +267,7 @@ Each linked entry names its tests. A and P are rows of the lists of admitted fau
 | Admit | `sectors/second_pass_misses_the_deadline` | fixed for phase retrieval with closing flats | [second-pass-misses-the-deadline](bug-second-pass-misses-the-deadline.md) |
 | Admit | `admission/frames_of_zeros_delay_others` | fixed | [unforeseen-work-goes-first](bug-unforeseen-work-goes-first.md) |
 | Admit | `admission/slow_cold_scan_delays_others` | fixed | [unforeseen-work-goes-first](bug-unforeseen-work-goes-first.md) |
-| Admit | A62, of the kind: Work that no forecast has goes first: early sectors, second passes, restarted sums, and a scan that lost time | fixed, except during an upgrade |  |
+| Admit | A62, of the kind: Work that no forecast has goes first: early sectors, second passes, restarted sums, and a scan that lost time | fixed |  |
 | Admit | `admission/series_with_gaps_delays_others` | fixed | [series-forecast-as-even-load](bug-series-forecast-as-even-load.md) |
 | Admit | `admission/overlapping_windows_are_late` | fixed | [series-forecast-as-even-load](bug-series-forecast-as-even-load.md) |
 | Admit | `admission/series_with_flats_last_is_late` | fixed | [series-forecast-as-even-load](bug-series-forecast-as-even-load.md) |
@@ -257,13 +279,13 @@ Each linked entry names its tests. A and P are rows of the lists of admitted fau
 | Admit | `admission/unfinished_series_blocks_other_groups` | fixed | [stopped-series-keeps-others-out](bug-stopped-series-keeps-others-out.md) |
 | Admit | `admission/takeover_restarts_a_series` | fixed | [takeover-restarts-a-series](bug-takeover-restarts-a-series.md) |
 | Admit | `admission/series_backlog_is_backed_up` | fixed on four cores, but not on two busy ones | [series-backlog-is-backed-up](bug-series-backlog-is-backed-up.md) |
-| Admit | A52, A54, A56, A57, A58, of the kind: Stores that are short of CPU or disk make scans late, and promised times are missed under load | not reached |  |
+| Admit | A52, A54, A56, A57, A58, of the kind: Stores that are short of CPU or disk make scans late, and promised times are missed under load | A52 and A57 are partly fixed. A56 still shows. A54 and A58 were not reached |  |
 | Admit | `overload/slow_worker_never_backed_up` | fixed | [forecasts-left-open](bug-forecasts-left-open.md) |
-| Admit | A53, of the kind: The long day has never passed | not reached |  |
+| Admit | A53, of the kind: The long day has never passed | open: it now breaks only `level_usage` |  |
 | Tell, first | `viewers/old_token_outlives_change_of_secret` | fixed | [old-token-outlives-change-of-secret](bug-old-token-outlives-change-of-secret.md) |
 | Tell, first | P1, of the kind: The page's link to one volume opens the whole series | fixed |  |
 | Tell | `viewers/link_answers_after_410` | fixed | [link-answers-after-410](bug-link-answers-after-410.md) |
-| Tell | A47, A49, of the kind: A link answers after its scan's 410. The operator's links cannot be revoked, and the manual sends that token to the stores | A49 is fixed, and A47 partly |  |
+| Tell | A47, A49, of the kind: A link answers after its scan's 410. The operator's links cannot be revoked, and the manual sends that token to the stores | fixed, if the URL is known |  |
 | Tell | `viewers/convoy_mixes_up_its_answers` | fixed | [convoy-mixes-answers](bug-convoy-mixes-answers.md) |
 | Tell | `series/archived_event_comes_too_early` | fixed | [series-tells-false-figures](bug-series-tells-false-figures.md) |
 | Tell | `history/archived_event_of_series_is_early` | fixed | [series-tells-false-figures](bug-series-tells-false-figures.md) |
@@ -279,34 +301,55 @@ Each linked entry names its tests. A and P are rows of the lists of admitted fau
 | Tell | `copies/deletion_logs_a_false_restore` | fixed | [deletion-logs-a-false-restore](bug-deletion-logs-a-false-restore.md) |
 | Tell | `commands/rerun_names_replaced_sources` | fixed | [rerun-keeps-what-it-replaces](bug-rerun-keeps-what-it-replaces.md) |
 | Tell | `commands/volume_commands_give_no_reason` | fixed | [client-mishandles-volumes](bug-client-mishandles-volumes.md) |
-| Tell | A31, A34, A63, of the kind: Errors, logs, recipes and advice mislead | A34 is fixed, and the others were not reached |  |
+| Tell | A31, A34, A63, of the kind: Errors, logs, recipes and advice mislead | A34 and A63's slow disk are fixed, and A31 partly |  |
 | Tell | `commands/openapi_lacks_parts_of_interface` | fixed | [openapi-lacks-parts-of-interface](bug-openapi-lacks-parts-of-interface.md) |
-| Tell | A65 to A71, of the kind: The documents are untrue, or disagree | A66 to A69 are fixed, and the others partly |  |
+| Tell | A65 to A71, of the kind: The documents are untrue, or disagree | the pages agree, but A71 is not fixed, and some faults have no test |  |
 
 ## Further entries
 
 These tell of the rows without a script, and of the new bugs.
 
 - [a-step-that-took-no-time](bug-a-step-that-took-no-time.md): A step that took no time failed its task.
+- [accept-loss-lies-in-wait](bug-accept-loss-lies-in-wait.md): A running SQLite ledger ignored `accept-loss`.
 - [addresses-of-volumes](bug-addresses-of-volumes.md): The page misread addresses of volumes.
+- [angles-guessed-in-files](bug-angles-guessed-in-files.md): Some files' angles and axes were still guessed.
 - [archive-on-one-disk](bug-archive-on-one-disk.md): The stores gave up their copies for an archive on one disk.
 - [archived-series-stays-on-stores](bug-archived-series-stays-on-stores.md): An archived series left a segment on the stores.
+- [audits-repeat-while-a-rack-is-full](bug-audits-repeat-while-a-rack-is-full.md): Audits repeated while a rack was full.
 - [blob-before-its-stamp](bug-blob-before-its-stamp.md): A store could take a blob before its folder had that format's stamp.
+- [bold-details-hide-the-axis](bug-bold-details-hide-the-axis.md): Sheets, furnaces and opaque inclusions got a wrong centre, often with no doubt.
 - [braking-taken-for-an-ignored-trigger](bug-braking-taken-for-an-ignored-trigger.md): Sound fly scans were said to have ignored a trigger.
 - [cancelled-frame-is-still-read](bug-cancelled-frame-is-still-read.md): A cancelled `put_frame` still read its pixels.
+- [clock-step-stops-archiving](bug-clock-step-stops-archiving.md): A step of the leader's clock stopped archiving by age.
 - [copies-wait-for-other-work](bug-copies-wait-for-other-work.md): Missing copies waited for other work, with no bound.
+- [declaration-counted-on-every-store](bug-declaration-counted-on-every-store.md): One copy of a declaration could count as several.
+- [dectris-closing-flats-go-astray](bug-dectris-closing-flats-go-astray.md): A Dectris scan's closing flats went to the next scan.
 - [dectris-flats-is-none](bug-dectris-flats-is-none.md): The Dectris bridge logged "--flats is None".
+- [deleted-archived-scan-stays-on-an-old-disk](bug-deleted-archived-scan-stays-on-an-old-disk.md): A scan that was archived and deleted stayed on an old disk.
+- [deleted-scan-stays-on-two-old-disks](bug-deleted-scan-stays-on-two-old-disks.md): A deleted scan stays on two old disks.
+- [deliver-lends-across-groups](bug-deliver-lends-across-groups.md): `bridge deliver` lent one group's flats to another's scans.
+- [direct-writes-to-large-sectors](bug-direct-writes-to-large-sectors.md): A disk with large sectors refused every large frame.
+- [ending-a-restored-scan-drops-frames](bug-ending-a-restored-scan-drops-frames.md): Ending a restored scan dropped its later frames.
 - [export-needs-the-originals-archive](bug-export-needs-the-originals-archive.md): A re-run of a series could not be exported while the archive was away.
 - [false-loss-after-a-kill](bug-false-loss-after-a-kill.md): A bridge that had been killed reported saved frames as missing.
 - [five-members-stop-with-one-down](bug-five-members-stop-with-one-down.md): Five ledger members stopped with one down.
+- [flats-of-another-exposure](bug-flats-of-another-exposure.md): Flats of another exposure were thought to give wrong values.
 - [follow-cancels-for-jitter](bug-follow-cancels-for-jitter.md): A followed scan was cancelled for an encoder's jitter.
+- [follow-waits-for-theta](bug-follow-waits-for-theta.md): A followed file without `theta` waited for a minute.
+- [follower-cannot-rejoin](bug-follower-cannot-rejoin.md): A follower could not carry on with its own scan.
 - [follower-of-fast-series-starves-others](bug-follower-of-fast-series-starves-others.md): A re-run that followed a fast series starved another scan.
 - [fresh-file-called-changed](bug-fresh-file-called-changed.md): A fresh file was said to have changed.
+- [idle-store-hides-slow-disk](bug-idle-store-hides-slow-disk.md): Health did not name an idle store's slow disk.
+- [ignored-trigger-among-uneven-stamps](bug-ignored-trigger-among-uneven-stamps.md): Uneven stamps hid an ignored trigger, and slow ones passed for one.
 - [ignored-trigger-excused-by-rounded-stamps](bug-ignored-trigger-excused-by-rounded-stamps.md): Rounded stamps excused an ignored trigger.
 - [ignored-trigger-hidden-by-speed-ripple](bug-ignored-trigger-hidden-by-speed-ripple.md): A ripple in the stage's speed hid an ignored trigger.
+- [jumps-were-summed](bug-jumps-were-summed.md): Partly blocked views and some runs of flats were summed.
 - [large-ledger-cannot-be-backed-up](bug-large-ledger-cannot-be-backed-up.md): A large etcd ledger could not be backed up.
 - [late-flat-hides-series-backlog](bug-late-flat-hides-series-backlog.md): A series' late flat freed a backlog that made another scan late.
+- [leader-leaves-for-a-standby-out-of-reach](bug-leader-leaves-for-a-standby-out-of-reach.md): The leader could leave for a standby that was out of reach.
+- [leads-on-copies-and-recovery](bug-leads-on-copies-and-recovery.md): Leads on copies and recovery.
 - [link-to-a-volume-opens-the-series](bug-link-to-a-volume-opens-the-series.md): The page's link to one volume opened the whole series.
+- [live-view-fills-the-spool](bug-live-view-fills-the-spool.md): Live view could fill the spool's disk.
 - [loss-stops-rerun-of-series](bug-loss-stops-rerun-of-series.md): A loss in a series stopped all of a re-run.
 - [lost-darks-taken-as-zero](bug-lost-darks-taken-as-zero.md): A scan that had lost its darks got a dark level of zero.
 - [lost-manifest-advises-a-rerun](bug-lost-manifest-advises-a-rerun.md): A scan without a manifest advised a re-run that is refused.
@@ -316,27 +359,57 @@ These tell of the rows without a script, and of the new bugs.
 - [page-hid-a-volumes-warnings](bug-page-hid-a-volumes-warnings.md): The page hid a volume's warnings.
 - [page-of-a-series-without-volumes](bug-page-of-a-series-without-volumes.md): A series without volumes could not be shown.
 - [page-swept-volume-0](bug-page-swept-volume-0.md): The page swept volume 0.
+- [paused-viewing-process](bug-paused-viewing-process.md): Viewers were sent to a store whose viewing process was paused.
+- [power-cut-takes-five-seconds](bug-power-cut-takes-five-seconds.md): A power cut took a bridge's last five seconds.
+- [previews-take-the-cores](bug-previews-take-the-cores.md): A later scan's previews delayed an earlier scan.
 - [probe-divides-by-zero](bug-probe-divides-by-zero.md): A worker's probe could divide by zero.
+- [readers-hold-up-a-lone-connection](bug-readers-hold-up-a-lone-connection.md): Readers held up a sender with one connection.
+- [rebuild-fails-a-following-rerun](bug-rebuild-fails-a-following-rerun.md): A rebuild failed the re-runs that followed a series.
+- [rebuild-forgets-a-finish](bug-rebuild-forgets-a-finish.md): A rebuild forgot that a series had been finished.
 - [rebuild-misses-details](bug-rebuild-misses-details.md): Six lesser faults of `rebuild`.
+- [rebuilt-series-not-yet-archived](bug-rebuilt-series-not-yet-archived.md): An archived series was "asked" again just after a rebuild.
 - [recorded-windows-refuse-flags](bug-recorded-windows-refuse-flags.md): A series' file refused flags that 0.9.0 took.
+- [report-misses-faint-faults](bug-report-misses-faint-faults.md): The report missed faults near the noise, and blamed sound flats.
 - [rerun-of-a-stalled-series-never-ended](bug-rerun-of-a-stalled-series-never-ended.md): The advised re-run of a stalled series never ended.
 - [rerun-volume-recipe-changes](bug-rerun-volume-recipe-changes.md): The recipe of a re-run's volume changed with its original.
 - [restarted-bridge-reports-a-lost-scan](bug-restarted-bridge-reports-a-lost-scan.md): A restarted bridge reported a scan as lost that it had saved.
+- [restarted-leader-jumps-the-queue](bug-restarted-leader-jumps-the-queue.md): A restarted leader took the lead before a standby that was ready.
 - [restore-hides-missed-events](bug-restore-hides-missed-events.md): After a restore, readers skipped events unawares.
 - [restore-revives-revoked-token](bug-restore-revives-revoked-token.md): A restore brought a revoked token back.
 - [restore-shuts-out-rejoined-stores](bug-restore-shuts-out-rejoined-stores.md): A restore shut out stores that held data.
+- [restore-undoes-finalize](bug-restore-undoes-finalize.md): A restore undid `finalize`.
+- [restored-rerun-loses-its-report](bug-restored-rerun-loses-its-report.md): A restored re-run lost its report.
 - [restored-scans-are-cleared-wrongly](bug-restored-scans-are-cleared-wrongly.md): Restored scans were leased too soon, or not at all.
+- [resumed-scans-keep-others-out](bug-resumed-scans-keep-others-out.md): A group's resumed scans kept every other group out.
+- [resumed-series-gets-a-false-tail](bug-resumed-series-gets-a-false-tail.md): A resumed series could get a false tail.
+- [rival-hides-a-frame](bug-rival-hides-a-frame.md): An unanswered rival hid an acknowledged frame from `rebuild`.
+- [room-that-two-need](bug-room-that-two-need.md): Room that two scans need.
 - [scan-missed-before-the-first-frame](bug-scan-missed-before-the-first-frame.md): A pvAccess bridge missed a scan before its first frame, "with no loss".
+- [scans-option-runs-on-in-an-outage](bug-scans-option-runs-on-in-an-outage.md): `--scans N` took more scans during an outage.
+- [second-fixes-to-connectors](bug-second-fixes-to-connectors.md): The second fixes to the connectors broke other cases.
 - [selected-part-gets-other-angles](bug-selected-part-gets-other-angles.md): `--select` cut a plan that was not for the whole stack.
 - [series-passes-for-a-scan](bug-series-passes-for-a-scan.md): A series passed for a scan.
 - [series-warns-only-of-flats](bug-series-warns-only-of-flats.md): An incomplete series warned of its flats, and not of its projections.
 - [series-without-manifest](bug-series-without-manifest.md): A series without its own manifest gave nothing.
 - [sketches-held-up-the-cuts](bug-sketches-held-up-the-cuts.md): A running scan without a centre got no cuts.
+- [slice-on-a-moved-store](bug-slice-on-a-moved-store.md): A slice was published with one copy on a moved store's old disk.
 - [stack-cannot-correct-to-a-smaller-overlap](bug-stack-cannot-correct-to-a-smaller-overlap.md): A stack's height could not be corrected to a much smaller overlap.
 - [stack-skips-its-check-beside-unlit-rows](bug-stack-skips-its-check-beside-unlit-rows.md): A stack's offset went unchecked beside unlit rows.
+- [stale-declaration-ends-a-series](bug-stale-declaration-ends-a-series.md): A stale declaration cut a series short.
+- [starved-stores-break-series-forecast](bug-starved-stores-break-series-forecast.md): Starved stores broke a series' forecast.
 - [sweep-forgot-the-rows](bug-sweep-forgot-the-rows.md): A sweep forgot a re-run's rows.
 - [takeover-forgets-a-surplus](bug-takeover-forgets-a-surplus.md): A takeover forgot that a series had outrun its rate.
+- [takeover-forgets-overruns](bug-takeover-forgets-overruns.md): A new leader forgot which scans had overrun their forecasts.
+- [tensorstore-cannot-read-links](bug-tensorstore-cannot-read-links.md): tensorstore could not read a link.
 - [thinned-rerun-loses-its-centre](bug-thinned-rerun-loses-its-centre.md): A re-run of every 30th projection got a worse centre.
 - [time-steps-assumed-to-begin-again](bug-time-steps-assumed-to-begin-again.md): A series' time steps were assumed to begin again.
+- [timeouts-after-a-loss-of-power](bug-timeouts-after-a-loss-of-power.md): Requests timed out for a minute after a loss of power.
+- [two-drafts-in-one-room](bug-two-drafts-in-one-room.md): Two drafts could get the same room in a pack.
+- [unclosed-client-crashes](bug-unclosed-client-crashes.md): A script that left its client open could crash at its end.
+- [undeclared-calloc](bug-undeclared-calloc.md): A native module called functions that it had not declared.
 - [unreadable-volume-looked-sound](bug-unreadable-volume-looked-sound.md): A volume that could not be read looked sound.
+- [upgrade-mixes-two-engines](bug-upgrade-mixes-two-engines.md): An upgrade mixed two engines, failed scans, or halved their workers.
+- [volumes-of-reruns-misreport](bug-volumes-of-reruns-misreport.md): A re-run of a series said untrue things about its frames.
 - [watch-mixes-a-paused-retake](bug-watch-mixes-a-paused-retake.md): `watch` sent a half retaken scan.
+- [watch-resends-by-spelling-and-namesakes](bug-watch-resends-by-spelling-and-namesakes.md): `watch` sent old and deleted scans again.
+- [zarr-2-reads-zeros](bug-zarr-2-reads-zeros.md): zarr-python 2 reads zeros while a link's coordinator is down.

@@ -61,9 +61,10 @@ It doubts that a series' run allows 900 s to mend damage, that its audit merges 
 
 ## What is not verified
 
-- The 188 scripts last ran together on d53b558f. Since then, on various commits, Keep and Operate passed 50 of 51, Feed 34 of 36, Admit 17 of 17 and Tell 17 of 17. Compute and Finish have not been run again.
-- Of those three failures, `killed_pva_bridge_loses_frames` fails on two cores and passed once on 32. `restored_series_called_unreachable` expects frames to be lost, and has no reviewed replacement.
-- The outside record now judges 163 of the 445 promises. It and the loaded upgrade from 0.9.0 ran on c0fdf17b, before the new engine and the ledger's witnesses.
+- The 188 scripts last ran together on d53b558f. Since then, on various commits, Keep and Operate passed 50 of 51, Feed 34 of 36, Admit 17 of 17 and Tell 17 of 17. On 287bf511, Compute and Finish passed 66 of 67.
+- Of those four failures, `killed_pva_bridge_loses_frames` fails on two cores and passed once on 32. `restored_series_called_unreachable` expects frames to be lost, and has no reviewed replacement.
+  `eight_failed_volumes_end_a_series` reached no verdict in four of six runs, and passed in both on c0fdf17b. In one, OpenBLAS gave up for lack of memory and its worker fell silent. Failing tasks are then retried for 120 s, and the script waits 90.
+- The outside record now judges 163 of the 445 promises. It ran on c0fdf17b, before the new engine and the ledger's witnesses. The loaded upgrade from 0.9.0, with going back and finalising, passed on 287bf511, once with each ledger.
 - Some new tests were never seen to fail: several of series, joins, triggers and the engine, and those of scratch files, failed mends, restored links, a moved store and `serve-without` among five.
 - The report's latest rule for tilts was tuned on parts of the real scans, and has no test of its own.
 - The faults in [the second list](../docs/known-issues.md#faults-with-no-such-test) have no expected failure.

@@ -59,6 +59,9 @@ The second named eight. Nobody has read what was done about those, or the later 
 It accepted the proofs that nothing can be done for an abandoned scan's room, for two old disks, or for triggers without tomoscan, and that flats need no scaling. For the second, `no_orphans` has a new exception.
 It doubts that a series' run allows 900 s to mend damage, that its audit merges folders, and that a `theta` which comes over 10 s late is now missed.
 
+`test_the_operator_s_word_on_a_member_holds_for_the_nodes_on_its_host` failed twice by chance. A race in `serve-without` was blamed, and a fix for that did not help and was undone.
+The marks showed that one stand-in node had been served, and had then stopped calling. The other waits for such a call. Both now keep calling, as real nodes do. Nobody else has read that change.
+
 ## What is not verified
 
 - The 188 scripts last ran together on d53b558f. Since then, on various commits, Keep and Operate passed 50 of 51, Feed 34 of 36, Admit 17 of 17 and Tell 17 of 17. On 287bf511, Compute and Finish passed 66 of 67.
@@ -78,6 +81,7 @@ These come from reading, or were seen once. [Copies](bug-leads-on-copies-and-rec
 - After going back to 0.9.0, a re-run's recipe had other angles than its original's, with the same bytes.
 - A sweep of the tilt of a later volume finds another centre than the whole re-run.
 - Before the last changes to the engine, one full turn's right centre was overruled, and two plates lost sound views.
+- Among five members, `serve-without` may still be missed by a founder whose followers have already promised.
 - A rebuild can forget a pending `archive`. Health showed `unknown_scans` just after one.
 - With two of five ledger members on 0.9.0, four waited for the fifth. A paused one makes recovery take 10 to 18 s.
 - Over 200 scans may be admitted beside resumed ones. A series that awaits its first flat may count as overrun for good.

@@ -271,7 +271,15 @@ async def test_a_database_that_is_copied_over_the_present_one_counts_as_put_back
 
 
 async def assert_served_without_b(rig, records):
+    """Both keep calling, as nodes do. One that was away is served only after a call of the other."""
+
+    async def read_together():
+        found = await asyncio.gather(coordinator.transact(), a.transact(), return_exceptions=True)
+        for failure in (each for each in found if isinstance(each, Exception)):
+            raise failure
+
     async with rig.caller("coordinator") as coordinator, rig.caller("a") as a:
+        await eventually(read_together)
         assert await asyncio.gather(everything(coordinator), everything(a)) == [records] * 2
 
 

@@ -1,6 +1,7 @@
 """Repairs on stores that are nearly full. Every blob here takes as much as admission reckons with."""
 
 import itertools
+import math
 from collections import defaultdict
 
 import pytest
@@ -153,6 +154,21 @@ async def test_copies_of_a_store_that_is_gone_for_good_are_made_past_the_high_wa
     stage.farm.upkeep.draining_requested("s0", True)
     await stage.audit_all()
     assert not stage.single_copies() and "no_room_for_repairs" not in stage.alarms()
+
+
+@pytest.mark.parametrize(("fill", "all_fit"), [(0.63, True), (0.7, False)])
+async def test_third_copies_pass_the_high_water_mark_if_all_of_them_fit(fill, all_fit):
+    stage = await filled(6, fill)
+    audits = stage.farm.audits
+    audits.survey_due = False
+    while scan_id := audits.begin_next(math.inf):
+        await stage.caretaker.take(scan_id, stage.caretaker.on_stores)
+    assert "no_room_for_third_copies" in stage.alarms()
+    stage.farm.upkeep.look_for_room()
+    await stage.audit_all()
+    assert (min(len(record.holders) for scan in stage.scans for record in scan.records.values()) == 3) == all_fit
+    assert ("no_room_for_third_copies" in stage.alarms()) != all_fit
+    assert (max(stage.fills()) > 0.905) == all_fit
 
 
 async def test_an_abandoned_scan_keeps_no_data_on_one_machine():

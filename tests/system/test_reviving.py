@@ -9,6 +9,7 @@ import pytest
 from checker.lab.copies import copies_in
 from slicefarm.model.sidecars import is_sidecar
 from tests.system import test_series as many
+from tests.system import test_tombstones
 from tests.system.commands import slicefarm, succeeds
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import Scan, random_scan
@@ -165,6 +166,33 @@ def test_a_frame_that_got_503_does_not_hide_the_one_that_was_acknowledged_in_its
         assert farm.put(scan, "flats", 0).ok
     lose_ledger(folder, None)
     with running(folder, coordinators=1) as farm:
+        assert rebuild(farm)["left"] == {}
+        assert farm.get(path).content == scan.frames["flats"][0].tobytes()
+
+
+@pytest.mark.parametrize("rival_copies", [1, 2])
+def test_a_rebuild_knows_a_frame_whose_rival_lies_only_on_stores_that_were_down(tmp_path, rival_copies):
+    scan, stores = random_scan(), [f"store-{number}" for number in range(rival_copies + 2)]
+    with test_tombstones.running(folder := tmp_path / "farm", stores=len(stores)) as farm:
+        farm.open(scan)
+        (first,), farm.ingest = urls_of(farm, stores[0]), urls_of(farm, stores[-1])
+        assert farm.ask("PUT", f"{scan_path(scan.name)}/darks/0", [first], data=scan.frames["darks"][0].tobytes()).ok
+        for node in (away := [*stores[-2:], *["ledger-0"] * (rival_copies == 2)]):
+            farm.kill(node)
+        path = f"{scan_path(scan.name)}/flats/0"
+        assert farm.http.put(first + path, scan.frames["flats"][1].tobytes()).status_code == 503
+        for node in away:
+            farm.restart(node)
+        assert farm.put(scan, "darks", 1).ok
+        farm.kill("coordinator-0")
+        for store in stores[:-2]:
+            eventually(lambda at=folder / store: any(copy.name.startswith("flats.0.") for copy in copies_in(at)))
+            farm.kill(store)
+        assert farm.put(scan, "flats", 0).ok
+        for store in stores[-2:]:
+            farm.kill(store)
+    lose_ledger(folder, None)
+    with test_tombstones.running(folder, stores=len(stores)) as farm:
         assert rebuild(farm)["left"] == {}
         assert farm.get(path).content == scan.frames["flats"][0].tobytes()
 

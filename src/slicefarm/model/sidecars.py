@@ -10,6 +10,7 @@ So a ledger that is lost can be given every frame that was acknowledged. No reco
 from typing import Literal, get_args
 
 import msgspec
+import xxhash
 
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.records import Header
@@ -18,6 +19,7 @@ from slicefarm.model.scan import ScanSettings
 
 SidecarKind = Literal["declaration", "angles", "winners"]
 SIDECAR_KINDS: tuple[SidecarKind, ...] = get_args(SidecarKind)
+RECEIPT_BYTES = 8
 
 
 class Declaration(msgspec.Struct, frozen=True):
@@ -54,3 +56,8 @@ def takes_frames(header: Header) -> bool:
 
 def is_sidecar(blob_or_slot: str) -> bool:
     return blob_or_slot.startswith(SIDECAR_KINDS)
+
+
+def receipt_of(folder: str, slot: str, digest: str, angle_deg: float | None) -> bytes:
+    """What a store keeps of each frame that it has seen recorded, for rivals that it does not know of."""
+    return xxhash.xxh3_64_digest(f"{folder} {slot} {digest} {angle_deg}".encode())

@@ -37,7 +37,7 @@ from slicefarm.coordinator.core.upkeep.repair import (
     spare_manifest,
     spares,
 )
-from slicefarm.coordinator.core.upkeep.room import openings
+from slicefarm.coordinator.core.upkeep.room import Purpose, openings
 from slicefarm.coordinator.core.upkeep.targets import Copy, Targets
 from slicefarm.coordinator.manifests import Written
 from slicefarm.coordinator.term import Term
@@ -286,7 +286,7 @@ class Auditor:
 
         self._farm.findings.lacks_no_copy(scan.name)
         if not copied:
-            self._farm.findings.got_no_further(scan.name, repairs)
+            self._farm.findings.got_no_further(scan.name, scan.id, repairs)
         if repairs.short:
             self._complaints.add("No running store has room for a second copy", f"{repairs.short} in {scan.name!r}")
         unfinished = repairs.copies or repairs.short or recomputing or silent or not all_dropped
@@ -321,7 +321,8 @@ class Auditor:
     def _targets(self, scan: Stored | None = None) -> Targets:
         """Without the scan, the sizes of its blobs are unknown."""
         size_of = size_in(scan) if scan else lambda _: _USUAL_BLOB_BYTES
-        return Targets(self._stores.members, self._farm.upkeep.spaces(), size_of, self._copier.shunned)
+        spreading = Purpose.SPREAD if scan and scan.id in self._farm.findings.may_pass_mark else Purpose.MOVE
+        return Targets(self._stores.members, self._farm.upkeep.spaces(), size_of, self._copier.shunned, spreading)
 
 
 def _lacks_records(scan: Stored) -> bool:

@@ -22,7 +22,6 @@ from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.upkeep.audits import RETRY_S
 from slicefarm.coordinator.core.upkeep.pacing import STREAMS, batches_of, rest_s, round_s, streams_at
-from slicefarm.coordinator.core.upkeep.room import Purpose
 from slicefarm.coordinator.core.upkeep.targets import Copy
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.complaints import Complaints
@@ -66,7 +65,7 @@ class Copier:
         async def stream(source: str) -> None:
             nonlocal copied
             while queues := queues_of(source):
-                queues.sort(key=lambda it: (it[0][0].purpose is Purpose.MOVE, self._under_way[it[0][0].target]))
+                queues.sort(key=lambda it: (it[0][0].purpose.can_wait, self._under_way[it[0][0].target]))
                 if not (queue := next((it for it in queues if self._is_free_for(it[0][0])), None)):
                     await self._ended.wait(RETRY_S)
                 elif batch := self._fitting(queue.popleft()):

@@ -16,7 +16,7 @@ from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.repair import sound_copies
-from slicefarm.coordinator.core.upkeep.reviving import frames_among
+from slicefarm.coordinator.core.upkeep.reviving import frames_among, receipts_to_seek, versions_among
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.adopter import Adopter, Found
 from slicefarm.coordinator.upkeep.declarer import end_as_declared, read_declaration
@@ -137,7 +137,12 @@ class Reviver:
         if manifest := self._found.get(folder):
             winners.append((await self._adopter.read(manifest)).records)
         damaged = set[str]().union(*(listing.damaged for listing in listings.values()))
-        return await asyncio.to_thread(frames_among, sound_copies(listings), damaged, angles, winners)
+        holders, stores, receipts = sound_copies(listings), self._term.stores, set[bytes]()
+        versions = await asyncio.to_thread(versions_among, holders, damaged, angles, winners)
+        if sought := receipts_to_seek(folder, versions):
+            found, _ = await self._broadcast.ask("find receipts", lambda store: stores.find_receipts(store, sought))
+            receipts.update(*found.values())
+        return await asyncio.to_thread(frames_among, folder, holders, versions, receipts)
 
     async def _list(self, folder: str) -> dict[str, Listing]:
         listings, _ = await self._broadcast.list_scan(self._term.stores, folder)

@@ -63,7 +63,7 @@ class Surveyor:
         while True:
             began = time.monotonic()
             if self._farm.audits.impasses:
-                self._farm.audits.room_seen(self._farm.upkeep.spaces())
+                self._farm.upkeep.look_for_room()
             with self._complaints.noting(f"Cannot look at {subject} just now"):
                 await look()
             self._term.act()

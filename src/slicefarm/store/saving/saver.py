@@ -12,8 +12,6 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import NoReturn
 
-from cachetools import TTLCache
-
 from slicefarm.blobs.batches import MOST_BLOBS, SMALL_BYTES, BlobBatch
 from slicefarm.blobs.sending import Frame
 from slicefarm.blobs.sidecars import pack_declaration, pack_records
@@ -33,7 +31,6 @@ _FEW_FRAMES, _FEW_FRAMES_GAPS = 8, 2.5
 _BATCH_BYTES = 4 << 20
 _MOST_UNRECORDED = 1024
 """Frames. Writing further ahead of the ledger makes its calls so large that they time out, and all is sent again."""
-_MOST_UNANSWERED, _UNANSWERED_S = 8192, 600
 _STRAINED_GAPS = 6
 """A strained process gathers for so many times its lateness. In the usual gaps it would take in only one frame."""
 
@@ -58,10 +55,6 @@ class Saver:
         self._declarations: dict[str, Declaration | None] = {}
         """None once a commit has checked its holders. Audits look after it from then on."""
         self._declaring: dict[str, asyncio.Task[_Holders | Problem]] = {}
-        self._unanswered = TTLCache[tuple[str, str], set[tuple[str, str, float | None]]](
-            _MOST_UNANSWERED, _UNANSWERED_S
-        )
-        """By scan and slot, frames that got a 503 but may be on a disk. Other pixels may yet win their slots."""
         self._wanted = asyncio.Event()
         self._unrecorded_frames, self._recorded, self._in_turn = 0, Bell(), asyncio.Lock()
         self._tasks, self._loop = asyncio.TaskGroup(), asyncio.get_running_loop()
@@ -127,15 +120,11 @@ class Saver:
         try:
             async with self._unrecorded(len(batch.frames)):
                 saved = await self._write_and_commit(scan_id, batch)
-            if self._unanswered:
-                offered += [rival for slot in saved.records for rival in self._unanswered.pop((scan_id, slot), ())]
             if winners := saved.records if batch.has_rivals else _winners_over(offered, saved.records):
                 await self._write_sidecar(scan_id, pack_records("winners", winners))
             outcome: Saved | Problem = saved
         except Problem as problem:
             outcome = Problem(problem.status, problem.code, problem.detail)  # Without the traceback.
-            for frame in offered:
-                self._unanswered.setdefault((scan_id, frame[0]), set()).add(frame)
         for waiter in batch.waiters:
             if not waiter.done():
                 waiter.set_result(outcome)

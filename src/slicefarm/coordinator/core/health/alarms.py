@@ -74,7 +74,7 @@ _WARNINGS = {
         "Stop no store until that is done.",
     ),
     "no_room_for_third_copies": (
-        "Data of {scan} has only two copies, since no other machine has a running store under 90% full.",
+        "Data of {scan} has only two copies, since the running stores lack the room for all third copies.",
         "Delete or archive scans, or add stores. To do without third copies, set ended_copies = 2.",
     ),
     "store_full": ("Under a tenth of the space is free on {store}.", "Delete or archive scans, or add stores."),

@@ -119,6 +119,11 @@ class Audits:
         return waiting + sum(turn.repair for turn in self._running.values()) + (self.survey_due or self.surveying)
 
     @property
+    def is_up_to_date(self) -> bool:
+        """With what the stores hold. The archive may still have work."""
+        return not (self._waiting or self._running or self.survey_due or self.surveying)
+
+    @property
     def has_repairs_waiting(self) -> bool:
         return bool(self._queues[True, False] or self._queues[True, True])
 

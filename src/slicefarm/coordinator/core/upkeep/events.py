@@ -20,7 +20,7 @@ from slicefarm.coordinator.core.upkeep.draining import check_drain
 from slicefarm.coordinator.core.upkeep.findings import Findings
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.coordinator.core.upkeep.restoring import Restoring
-from slicefarm.coordinator.core.upkeep.room import Space, spaces_of
+from slicefarm.coordinator.core.upkeep.room import Purpose, Space, spaces_of
 from slicefarm.coordinator.core.writes import FORMAT_MARK, Write
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
@@ -54,6 +54,14 @@ class Upkeep:
 
     def spaces(self) -> dict[str, Space]:
         return spaces_of(self._fleet, self._catalog)
+
+    def look_for_room(self) -> None:
+        """For the scans that are at an impasse."""
+        self._audits.room_seen(spaces := self.spaces())
+        if self._audits.is_up_to_date:
+            room_bytes = sum(max(0, space.room_bytes[Purpose.SPREAD]) for space in spaces.values())
+            for scan_id in self._findings.weigh_unspread(room_bytes):
+                self._audits.add(scan_id)
 
     def archiving_requested(self, scan: Stored) -> None:
         require_archive(self._config)

@@ -13,6 +13,10 @@ class Findings:
     """Those with data in one rack, because no other takes a copy."""
     only_twice: set[str] = field(default_factory=set)
     """Those that should have a third copy, which no store takes."""
+    unspread: dict[str, tuple[str, float]] = field(default_factory=dict)
+    """For both those kinds, the scan's id and the bytes that it lacks."""
+    may_pass_mark: set[str] = field(default_factory=set)
+    """The ids of those whose lacking copies may pass the high-water mark."""
     kept_in_archive: dict[str, str] = field(default_factory=dict)
     """Why a deleted scan is not erased there, by its id."""
     unconfirmed: dict[str, set[str]] = field(default_factory=dict)
@@ -32,7 +36,8 @@ class Findings:
     archived_id: str = "0"
     """Of the scan that stores are tried on. The folder of the default never exists."""
 
-    def got_no_further(self, name: str, plan: Repairs) -> None:
+    def got_no_further(self, name: str, scan_id: str, plan: Repairs) -> None:
+        self.unspread |= {name: (scan_id, plan.unspread_bytes)} if plan.in_one_rack or plan.only_twice else {}
         self.without_room.update([name] * plan.lacks_room)
         self.in_one_rack.update([name] * plan.in_one_rack)
         self.only_twice.update([name] * plan.only_twice)
@@ -41,3 +46,13 @@ class Findings:
         self.without_room.discard(name)
         self.in_one_rack.discard(name)
         self.only_twice.discard(name)
+        self.unspread.pop(name, None)
+
+    def weigh_unspread(self, room_bytes: float) -> set[str]:
+        """Returns the scans that may pass the mark from now on. None may unless all fit.
+
+        The others would stay at two copies, with no room left to replace one of those.
+        """
+        before, all_fit = self.may_pass_mark, sum(size for _, size in self.unspread.values()) <= room_bytes
+        self.may_pass_mark = {scan_id for scan_id, _ in self.unspread.values() if all_fit}
+        return self.may_pass_mark - before

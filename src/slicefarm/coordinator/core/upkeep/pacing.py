@@ -33,7 +33,7 @@ def round_s(planning_s: float, repairs_wait: bool) -> float:
 
 def streams_at(store: str, purpose: Purpose, fleet: Fleet) -> int:
     """How many requests it may take part in at once. Beside a scan, a repair need not wait for a mere move."""
-    return 1 + (purpose is not Purpose.MOVE) if _serves_a_scan(store, fleet) else STREAMS
+    return 1 + (not purpose.can_wait) if _serves_a_scan(store, fleet) else STREAMS
 
 
 def rest_s(copy: Copy, took_s: float, fleet: Fleet, closing: Container[str], is_urgent: bool) -> float:
@@ -47,10 +47,10 @@ def rest_s(copy: Copy, took_s: float, fleet: Fleet, closing: Container[str], is_
         return fleet.now_s - fleet.stores[store].queued_at_s < _QUEUE_REMEMBERED_S and _serves_a_scan(store, fleet)
 
     def share(store: str) -> float:
-        gives_way = has_a_queue(store) or (copy.purpose is Purpose.MOVE and store in closing)
+        gives_way = has_a_queue(store) or (copy.purpose.can_wait and store in closing)
         return (_SHARE_BESIDE_A_QUEUE if gives_way else _SHARE_BESIDE_SCANS) if _serves_a_scan(store, fleet) else 1
 
-    if copy.purpose is Purpose.MOVE and not is_urgent and (has_a_queue(copy.source) or has_a_queue(copy.target)):
+    if copy.purpose.can_wait and not is_urgent and (has_a_queue(copy.source) or has_a_queue(copy.target)):
         return 2 * _ROUND_S
     return min(took_s * (1 / min(share(copy.source), share(copy.target)) - 1), 2 * _QUEUE_REMEMBERED_S)
 

@@ -2,7 +2,7 @@
 
 import functools
 from collections import defaultdict
-from collections.abc import Collection, Container, Iterable, Mapping
+from collections.abc import Callable, Collection, Container, Iterable, Mapping
 from dataclasses import dataclass, field
 
 from slicefarm.blobs.protocol import Listing
@@ -37,6 +37,8 @@ class Repairs:
     """Another rack answers, but takes no copy just now."""
     only_twice: bool = False
     """No store takes a third copy just now."""
+    unspread_bytes: float = 0
+    """What the copies take that those two lack, at most."""
     unproven: bool = False
     """Some of the plan was put off."""
 
@@ -235,7 +237,9 @@ class _Plan:
         elif awaited and len(kept) == len(staying) < self._wanted:
             repairs.waiting += len(blobs)
         elif not is_spread(self.members, staying, self._racks, self._wanted):
-            kept = kept if self._spread(blobs, staying) or self._add_a_third(blobs, staying) else staying
+            if not (self._spread(blobs, staying) or self._add_a_third(blobs, staying)):
+                kept = staying
+                repairs.unspread_bytes += sum(map(self.targets.size_of, run))
         elif (
             self.balancing
             and len(found) == len(kept)
@@ -257,9 +261,15 @@ class _Plan:
         if len(staying) >= self._wanted:
             return False
         source = sorted(staying)[len(self.moves) // len(blobs) % 2]
-        is_planned = self._move(self.targets.next_copies(blobs, source, staying, self.listings, Purpose.MOVE))
+        is_planned = self._add_one(blobs, source, staying)
         self.repairs.only_twice |= not is_planned
         return is_planned
+
+    def _add_one(
+        self, blobs: list[str], source: str, staying: list[str], will_do: Callable[[str], bool] = lambda _: True
+    ) -> bool:
+        purpose = self.targets.spreading
+        return self._move(self.targets.next_copies(blobs, source, staying, self.listings, purpose, will_do))
 
     def has_moved(self, blob: str, found: list[str]) -> bool:
         staying = place(self.members, 2, [Offer(store) for store in found if store not in self.draining])
@@ -304,7 +314,7 @@ class _Plan:
 
         if is_spread(self.members, kept, self._racks):
             return False
-        if self._move(self.targets.next_copies(blobs, kept[0], kept, self.listings, Purpose.MOVE, is_in_another_rack)):
+        if self._add_one(blobs, kept[0], kept, is_in_another_rack):
             self.repairs.at_risk = True
             return True
         self.repairs.in_one_rack = True

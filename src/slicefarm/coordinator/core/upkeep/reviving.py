@@ -1,27 +1,45 @@
 """Which frames in a scan's folders a ledger may record, if it has lost their records."""
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Container, Iterable, Mapping
 
 from slicefarm.model.records import Record, blob_name, blob_slot
 from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.model.sidecars import receipt_of
 
 _Told = Iterable[Mapping[str, Record]]
+Version = tuple[str, float | None]
+"""A frame's digest and its measured angle."""
 
 
-def frames_among(
+def versions_among(
     holders: Mapping[str, list[str]], damaged: Collection[str], angles: _Told | None, winners: _Told
-) -> tuple[dict[str, Record], set[str]]:
-    """Returns the records, and the slots that stay in doubt. `angles` is None unless they are measured.
-
-    A frame with no rival may never have been acknowledged. Its sender then knows no outcome, so either is right.
-    """
-    candidates, measured = defaultdict[str, set[tuple[str, float | None]]](set), _by_slot(angles or ())
+) -> dict[str, set[Version]]:
+    """By slot, those that may have been acknowledged. `angles` is None unless they are measured."""
+    candidates, measured = defaultdict[str, set[Version]](set), _by_slot(angles or ())
     for blob in (blob for blob in (*holders, *damaged) if blob.startswith(FRAME_KINDS)):
         slot, digest = blob_slot(blob), blob.rpartition(".")[2]
         needs_angle = angles is not None and slot.startswith("projections/")
         candidates[slot] |= {it for it in measured[slot] if it[0] == digest} if needs_angle else {(digest, None)}
-    candidates |= _by_slot(winners)
+    return candidates | _by_slot(winners)
+
+
+def receipts_to_seek(folder: str, versions: Mapping[str, set[Version]]) -> set[bytes]:
+    return {receipt_of(folder, slot, *it) for slot, some in versions.items() if len(some) > 1 for it in some}
+
+
+def frames_among(
+    folder: str, holders: Mapping[str, list[str]], versions: Mapping[str, set[Version]], receipts: Container[bytes]
+) -> tuple[dict[str, Record], set[str]]:
+    """Returns the records, and the slots that stay in doubt.
+
+    A frame with no rival may never have been acknowledged. Its sender then knows no outcome, so either is right.
+    The number of copies proves nothing, since a store's disk may have been lost with the ledger.
+    """
+    candidates = {
+        slot: some if len(some) == 1 else {it for it in some if receipt_of(folder, slot, *it) in receipts}
+        for slot, some in versions.items()
+    }
     records = {
         slot: Record(digest, tuple(holders[blob]), angle_deg=angle_deg)
         for slot, some in candidates.items()
@@ -31,8 +49,8 @@ def frames_among(
     return records, candidates.keys() - records.keys()
 
 
-def _by_slot(told: _Told) -> defaultdict[str, set[tuple[str, float | None]]]:
-    found = defaultdict[str, set[tuple[str, float | None]]](set)
+def _by_slot(told: _Told) -> defaultdict[str, set[Version]]:
+    found = defaultdict[str, set[Version]](set)
     for records in told:
         for slot, record in records.items():
             found[slot].add((record.digest, record.angle_deg))

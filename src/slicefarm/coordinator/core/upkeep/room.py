@@ -25,8 +25,15 @@ class Purpose(enum.Enum):
     """A copy is gone. It may take the room of stalled scans, or an abandoned one would keep data on one machine."""
     STAND_IN = enum.auto()
     """The same, for a copy on a silent store. That may well come back, so it stops at the high-water mark."""
+    SPREAD = enum.auto()
+    """A third copy or one in a second rack, if all those fit. It stops at the mark only while a store is silent."""
     MOVE = enum.auto()
     """No copy is lacking. It stops at the mark, and leaves stalled scans their room."""
+
+    @property
+    def can_wait(self) -> bool:
+        """The blob is on two machines."""
+        return self in (Purpose.SPREAD, Purpose.MOVE)
 
 
 @dataclass(frozen=True)
@@ -55,6 +62,7 @@ def spaces_of(fleet: Fleet, catalog: Catalog) -> dict[str, Space]:
     """
     reserved, stored_bytes = reserved_in(catalog), sum(catalog.stored_bytes().values())
     room_for_scans_bytes, spaces = fleet.room_bytes(spare=False), {}
+    is_outage = not all(map(fleet.is_up, {*fleet.members.in_zone("tier")} - fleet.draining))
 
     def left_by(promised_bytes: float, free_bytes: float) -> float:
         share = min(1, promised_bytes / room_for_scans_bytes) if room_for_scans_bytes else 1
@@ -64,10 +72,12 @@ def spaces_of(fleet: Fleet, catalog: Catalog) -> dict[str, Space]:
         if report := store.report:
             free_bytes = store.free_bytes * report.takes_writes
             above_mark_bytes = (1 - _HIGH_WATER) * min(report.total_bytes, report.free_bytes + stored_bytes)
+            unpromised_bytes = left_by(reserved.running_bytes + reserved.stalled_bytes, free_bytes)
             room_bytes = {
                 Purpose.REPLACE: (spare_bytes := left_by(reserved.running_bytes, free_bytes)),
                 Purpose.STAND_IN: spare_bytes - above_mark_bytes,
-                Purpose.MOVE: left_by(reserved.running_bytes + reserved.stalled_bytes, free_bytes) - above_mark_bytes,
+                Purpose.SPREAD: unpromised_bytes - is_outage * above_mark_bytes,
+                Purpose.MOVE: unpromised_bytes - above_mark_bytes,
             }
             fill = 1 - store.free_bytes / report.total_bytes if report.total_bytes else 0
             spaces[store.node.name] = Space(room_bytes, fill, report.total_bytes)

@@ -36,6 +36,8 @@ class Targets:
     """A blob's bytes at most, by its slot."""
     shunned: Mapping[str, float] = field(default_factory=dict)
     """These come last, and among them the one that failed last."""
+    spreading: Purpose = Purpose.MOVE
+    """Of third copies, and of those in a second rack."""
     planned: Counter[str] = field(default_factory=Counter)
     """The copies that each store is yet to get. Other scans' count too, or all would queue at the emptiest."""
     _planned_bytes: defaultdict[str, float] = field(default_factory=lambda: defaultdict(float))
@@ -51,7 +53,8 @@ class Targets:
 
     def run_length(self, slot: str) -> int:
         """How many blobs of this kind may be planned as one."""
-        room_bytes = min((room for it in self.spaces.values() if (room := it.room_bytes[Purpose.MOVE]) > 0), default=0)
+        rooms = (space.room_bytes[self.spreading] for space in self.spaces.values())
+        room_bytes = min((room for room in rooms if room > 0), default=0)
         return max(1, int(min(_PLANNED_TOGETHER_BYTES, _RUN_SHARE * room_bytes) / max(1, self.size_of(slot))))
 
     def next_copies(

@@ -30,7 +30,7 @@ _CUT_ONE_LINK = ("pair", "cut_then_kill")
 """With a coordinator and a store at each end, both stores are unheard, but the leader loses only one."""
 _LEAVE_A_STORE_RUNNING = ("clock", "full_shared", *_CUTS)
 _LEAVE_A_DISK_ALONE = ("clock", "pause", "silent_rack", "slow", *_CUTS)
-_SIDECARS = ("declaration/", "winners/")
+_SIDECARS = ("declaration/", "winners/", "listed/")
 """No scan of the checker has measured angles."""
 
 

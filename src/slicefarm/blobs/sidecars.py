@@ -31,10 +31,12 @@ def _number_of(blob: str) -> int:
 
 
 def pack_records(kind: SidecarKind, records: Mapping[str, Record]) -> BlobBatch:
+    return pack_sidecar(kind, {slot: Record(it.digest, (), angle_deg=it.angle_deg) for slot, it in records.items()})
+
+
+def pack_sidecar(kind: SidecarKind, content: object) -> BlobBatch:
     """Each gets a slot of its own, since an audit keeps only one blob of a slot."""
-    value = msgspec.msgpack.encode(
-        {slot: Record(it.digest, (), angle_deg=it.angle_deg) for slot, it in records.items()}
-    )
+    value = msgspec.msgpack.encode(content)
     return pack_manifest({_KEY: value}, f"{kind}/{int(digest_of(value)[:15], 16)}")[1]
 
 

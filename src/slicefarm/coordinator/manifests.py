@@ -12,7 +12,7 @@ import contextlib
 import contextvars
 import logging
 import secrets
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -38,6 +38,7 @@ log = logging.getLogger(__name__)
 
 _FIRST_WITHIN_S = 1.0
 """A status waits for it."""
+_LONE_COPY_WITHIN_S = 5.0
 _FEW_RECORDS = 3000
 """More are packed in a thread, one scan at a time, since many may end together."""
 _FIRSTS_AT_ONCE = 8
@@ -76,6 +77,25 @@ class ManifestWriter:
         self._domain_of: Callable[[str], str] = term.farm.fleet.members.machine_of
         self._firsts: dict[str, asyncio.Task[Written | Problem | None]] = {}
         """By the scan's id, until its first audit."""
+        self._only_in_ledger: set[str] = set()
+
+    def is_only_in_ledger(self, scan: Stored) -> bool:
+        """The stores did not take its first manifest, nor any since."""
+        return scan.id in self._only_in_ledger and scan.header.on_stores
+
+    async def write_sidecar(self, scan: Stored, batch: BlobBatch) -> None:
+        """On two machines, or else on one, which an audit copies it from. Raises a 503 if no store takes it."""
+        await self._term.settle()  # No store may tell of what the ledger will not have.
+        try:
+            holders = await self._put(scan, batch, 2, _FIRST_WITHIN_S)
+        except (Problem, TimeoutError):
+            try:
+                holders = await self._put(scan, batch, 1, _LONE_COPY_WITHIN_S)
+            except TimeoutError:
+                raise unavailable("No store takes a write just now.") from None
+        self._farm.fleet.note_writes(scan.id, holders)
+        if len(holders) < 2 or scan.header.phase != "active":
+            self._farm.audits.add(scan.id)
 
     def owes_first(self, scan: Stored) -> bool:
         """Whether it is too early to say that the scan has ended."""
@@ -138,6 +158,7 @@ class ManifestWriter:
             return None  # It ended long ago.
         with self._complaints.noting(_KEPT_IN_LEDGER, Exception):
             return await self._write_to_stores(scan, _FIRST_WITHIN_S)
+        self._only_in_ledger.add(scan.id)
         with self._complaints.noting("Cannot keep a copy of a scan's manifest", Exception):
             self._farm.upkeep.manifest_spared(scan, compacted_values(scan))
         return None
@@ -207,6 +228,17 @@ class ManifestWriter:
             async with self._packing:
                 digest, batch = await asyncio.to_thread(pack)
 
+        holders = await self._put(scan, batch, 2, within_s)
+        if self._farm.fleet.members.copies(ended=True) == 3 and not within_s:
+            with contextlib.suppress(Problem):  # An audit sees to it.
+                holders += await self._put(scan, batch, 1, beside=holders)
+        self._farm.fleet.note_writes(scan.id, holders)
+        self._only_in_ledger.discard(scan.id)
+        return Written(Record(digest, tuple(holders)), records, described)
+
+    async def _put(
+        self, scan: Stored, batch: BlobBatch, copies: int, within_s: float | None = None, beside: Sequence[str] = ()
+    ) -> list[str]:
         async def write(store: str) -> None:
             await self._stores.put_copy(store, scan.id, batch)
 
@@ -215,14 +247,9 @@ class ManifestWriter:
         candidates, self._domain_of = self._hedger.best_first(staying), failure_domains(self._farm.fleet.members, able)
         members, others = self._farm.fleet.members, self._farm.fleet.unlikely_to_hold(scan.id)
         candidates.sort(key=lambda store: (self._hedger.suspects(store), store in others))
+        candidates = [store for store in candidates if members.machines([store, *beside]) > len(beside)]
         async with asyncio.timeout(within_s):
-            holders = await self._hedger.ask(candidates, write, batch.size_bytes, need=2)
-        if members.copies(ended=True) == 3 and not within_s:
-            with contextlib.suppress(Problem):  # An audit sees to it.
-                elsewhere = [store for store in candidates if members.machines([store, *holders]) == 3]
-                holders |= await self._hedger.ask(elsewhere, write, batch.size_bytes)
-        self._farm.fleet.note_writes(scan.id, holders)
-        return Written(Record(digest, tuple(holders)), records, described)
+            return [*await self._hedger.ask(candidates, write, batch.size_bytes, need=copies)]
 
     async def _write_to_archive(self, scan: Stored, values: Mapping[str, bytes]) -> Record:
         """It goes by way of any store whose disk takes it, and is erased there afterwards."""

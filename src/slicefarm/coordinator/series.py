@@ -41,7 +41,6 @@ log = logging.getLogger(__name__)
 
 GONE = ("deleted", "unknown_scan", MANIFEST_MISSING, UNLOADABLE)
 """The codes of a scan that was deleted, or cannot be found."""
-_LISTED_SEGMENTS = 8
 
 
 class _Term(Protocol):
@@ -112,6 +111,17 @@ class SeriesShell:
                     raise
                 volume.lacks_records = "away" if is_away else "gone"
 
+    async def inputs_of(self, volume: Volume) -> str | None:
+        """None if it lacks frames, or their records are gone."""
+        assert isinstance(volume.series, Series)
+        twin = Volume(volume.series, volume.series.centered, volume.number)
+        try:
+            twin.take_frames(*await self._keepers_of(twin))
+        except Problem as problem:
+            if problem.code not in GONE:
+                raise
+        return twin.inputs
+
     async def _keepers_of(self, volume: Volume) -> tuple[Stored, list[Segment]]:
         """Of its flats and darks, and of its projections."""
         source, references = await self._sources_of(volume.series)
@@ -154,8 +164,8 @@ class SeriesShell:
     async def learn_gaps(self, scan: Stored) -> None:
         """The first of a series, if its status lists them."""
         if isinstance(scan, Series) and scan.header.phase != "active":
-            tally = scan.course.projections
-            await self.frames_of(scan, set(sorted(tally.partial)[:_LISTED_SEGMENTS]).intersection(tally.unseen))
+            await self.frames_of(scan, scan.unseen_gaps)
+            self._farm.upkeep.gaps_found(scan)
 
     async def learn_all_gaps(self, series: Series) -> None:
         await self._look_from(series, 0)

@@ -25,7 +25,7 @@ class Label(msgspec.Struct, frozen=True):
     def as_values(self) -> dict[str, bytes]:
         """Without what changes after the scan's end, or follows from its records."""
         lasting = replace(self.header, order=0, size_bytes=0, archive=None, archived_twice=False, is_labelled=True)
-        lasting = replace(lasting, manifest=None, summary=None, layout=None, contents={})
+        lasting = replace(lasting, manifest=None, summary=None, layout=None, contents={}, gaps=None)
         return {_KEY: msgspec.msgpack.encode(replace(self, header=lasting))}
 
 

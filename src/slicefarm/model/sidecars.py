@@ -3,6 +3,8 @@
 declaration.N   the scan's `Declaration`. The one with the highest number holds
 angles.N        the records of frames with measured angles, which are saved with those frames
 winners.N       the records that have won slots for which other frames were sent too
+listed.N        publications that readers have been told of
+archiving.N     says that the scan is to be archived. It alone stays beside a manifest
 
 So a ledger that is lost can be given every frame that was acknowledged. No record in the ledger names a sidecar.
 """
@@ -13,11 +15,11 @@ import msgspec
 import xxhash
 
 from slicefarm.model.recipe import CenterSearch
-from slicefarm.model.records import Header
+from slicefarm.model.records import Header, Record
 from slicefarm.model.report import RowCheck
 from slicefarm.model.scan import ScanSettings
 
-SidecarKind = Literal["declaration", "angles", "winners"]
+SidecarKind = Literal["declaration", "angles", "winners", "listed", "archiving"]
 SIDECAR_KINDS: tuple[SidecarKind, ...] = get_args(SidecarKind)
 RECEIPT_BYTES = 8
 
@@ -35,7 +37,7 @@ class Declaration(msgspec.Struct, frozen=True):
     @classmethod
     def of(cls, name: str, header: Header, settings: ScanSettings) -> "Declaration":
         """Without what changes while the scan runs, so that all stores write the same blob."""
-        lasting = {field: getattr(header, field) for field in ("accepted_at", "is_series", "recipe_format")}
+        lasting = {field: getattr(header, field) for field in ("accepted_at", "is_series", "recipe_format", "rerun_of")}
         return cls(name, Header(header.id, "stalled", 0, header.engine, **lasting), settings)
 
     @property
@@ -49,8 +51,24 @@ class Declaration(msgspec.Struct, frozen=True):
         return (self.search is not None) + (self.end is not None) + bool(self.checks) + is_renamed
 
 
+class ListedVolume(msgspec.Struct, frozen=True):
+    number: int
+    """0 for a scan that is no series."""
+    inputs: str
+    after: int
+    """So many of its publications came before these."""
+    records: dict[int, Record]
+    """By row, in the order of publication."""
+    checks: list[RowCheck]
+
+
+class Listed(msgspec.Struct, frozen=True):
+    engine: str
+    search: CenterSearch | None
+    volumes: list[ListedVolume]
+
+
 def takes_frames(header: Header) -> bool:
-    """Only such a scan or segment has sidecars."""
     return not (header.ended or header.rerun_of)
 
 

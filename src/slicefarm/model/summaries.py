@@ -1,10 +1,14 @@
 """A status as headers and lists hold it. Those are read by the thousand, and notes and bad frames can fill 500 kB."""
 
+import itertools
+import zlib
+
 import msgspec
 from msgspec.structs import replace
 
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.report import Finding
+from slicefarm.model.scan import FrameKind
 
 _MOST_BYTES, _SHORTENED_BYTES = 16_000, 6000
 """Of the warnings and findings: those that stay whole, and the texts of those that do not."""
@@ -35,6 +39,17 @@ def shortened(status: ScanStatus) -> ScanStatus:
         for each in status.findings
     ]
     return replace(status, warnings=list(map(cut, status.warnings)), findings=findings)
+
+
+def pack_gaps(missing: dict[FrameKind, list[int]]) -> bytes:
+    """Runs take next to nothing, and scattered frames about a bit for each frame of the scan."""
+    steps = {kind: [b - a for a, b in itertools.pairwise([0, *indexes])] for kind, indexes in missing.items()}
+    return zlib.compress(msgspec.msgpack.encode(steps))
+
+
+def unpack_gaps(packed: bytes) -> dict[FrameKind, list[int]]:
+    steps = msgspec.msgpack.decode(zlib.decompress(packed), type=dict[FrameKind, list[int]])
+    return {kind: list(itertools.accumulate(some)) for kind, some in steps.items()}
 
 
 def _texts(status: ScanStatus) -> list[str]:

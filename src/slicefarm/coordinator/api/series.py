@@ -7,7 +7,7 @@ from slicefarm.coordinator.api.requests import scan_of, scan_or_volume, wait_s
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
-from slicefarm.coordinator.upkeep.declarer import declare_end
+from slicefarm.coordinator.upkeep.declarer import declare_at_once
 from slicefarm.coordinator.upkeep.rebuilder import catch_up
 from slicefarm.model.api import Finish
 from slicefarm.model.errors import invalid
@@ -21,7 +21,7 @@ async def finish_series(term: Term, request: web.Request) -> web.Response:
         kind = "a re-run" if series.origin else "no series"
         raise invalid(f"{series.name!r} is {kind}. It needs no finishing, and ends by itself.")
     await term.series.finish(series, asked.projections)
-    await declare_end(term, series)
+    await declare_at_once(term, series)
     return json_response(await term.status(series.name))
 
 

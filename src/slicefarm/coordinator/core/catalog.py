@@ -62,7 +62,7 @@ from slicefarm.model.records import (
 )
 from slicefarm.model.report import RowCheck
 from slicefarm.model.segments import Door, Kind, is_inner, whole_key
-from slicefarm.model.summaries import shortened
+from slicefarm.model.summaries import pack_gaps, shortened
 
 _MOST_FREE_NAMES = 1000
 _RUN_BYTES = 250_000
@@ -153,9 +153,14 @@ class Catalog(CatalogView):
                 (stalled and not header.reserved_bytes)
                 or has_stale_summary(header)
                 or (scan.compacted and not header.contents)
+                or _owes_gaps(scan)
             ):
                 self.change_header(scan)
         return scan
+
+    def record_gaps(self, scan: Stored) -> None:
+        if _owes_gaps(scan):
+            self.change_header(scan)
 
     def accept(self, scan: Stored, patient: bool = False) -> None:
         """For a name that is not taken."""
@@ -224,6 +229,7 @@ class Catalog(CatalogView):
             assert scan.home
             first, home = scan.placing.first_slice, scan.home
             taken = home.take_slices({first + row: record for row, record in taken.items()})
+        home.unlisted_inputs[scan.number if isinstance(scan, Volume) else 0] = scan.inputs or ""
         last, run = None if home.unpublished else taken.popitem(), self.writes[-1].run if self.writes else None
         run = run if run and run.scan_id == home.id else None
         for row, record in taken.items():
@@ -343,6 +349,8 @@ class Catalog(CatalogView):
         if scan.compacted and not scan.header.contents:
             blobs = (blob_name(place, record.digest) for place, record in scan.records.items())
             scan.header = replace(scan.header, contents=contents_of(blobs))
+        if _owes_gaps(scan):
+            scan.header = replace(scan.header, gaps=pack_gaps(scan.missing_frames()))
         reserved_bytes = math.ceil(scan.unwritten_bytes) if scan.header.phase == "stalled" else 0
         scan.header = replace(
             scan.header, size_bytes=scan.size_bytes, reserved_bytes=reserved_bytes, format=FORMAT, summary=summary
@@ -378,3 +386,9 @@ class Catalog(CatalogView):
     def next_order(self) -> int:
         self._last_order += 1
         return self._last_order
+
+
+def _owes_gaps(scan: Stored) -> bool:
+    """Its header lacks them, as those of 0.9.0 do."""
+    has_some = scan.header.phase in ("cancelled", "failed") and not (scan.origin or is_inner(scan.id))
+    return has_some and scan.compacted and scan.header.gaps is None and scan.knows_gaps

@@ -76,13 +76,9 @@ class Publishing:
                 return
         # If they are not safe, the worker finds the rows still wanted, and returns them again.
         if new and self._is_safe(shared.record) and self._fleet.may_have_moved(shared.members).isdisjoint(holders):
-            for check in [result.check for result in new.values() if result.check]:
-                self._catalog.record_check(scan, check)  # First, so that a complete scan never lacks its report.
-            if len(scan.unpublished) == len(new):
-                self._tails.about_to_complete(scan)
-            self._catalog.publish(scan, {row: result.record for row, result in new.items()})
+            checks = [result.check for result in new.values() if result.check]
+            self._publish(scan, {row: result.record for row, result in new.items()}, checks)
             scan.publishers |= dict.fromkeys(new, shared.boot)
-            self._changed.update(zip(itertools.repeat(scan.id), new))
             self._fleet.meters.records.count(slices=len(new))
             scan.failures.slice_published()
             is_spread = self._fleet.are_spread(self._audits.unexplained(scan.home_id, [shared.record]))
@@ -91,6 +87,20 @@ class Publishing:
             self._lifecycle.slices_published(scan)
             for repeated in [result for result in results if new.get(result.row, result) is not result]:
                 self._turn_down(scan, repeated)
+
+    def found_listed(self, scan: Scan, records: dict[int, Record], checks: list[RowCheck]) -> None:
+        """They had been published, in this order, before the ledger was lost."""
+        self._publish(scan, records, checks)
+        self._audits.add(scan.home_id, repair=True)
+        self._lifecycle.slices_published(scan)
+
+    def _publish(self, scan: Scan, records: dict[int, Record], checks: list[RowCheck]) -> None:
+        for check in checks:
+            self._catalog.record_check(scan.queued, check)  # First, so that a complete scan never lacks its report.
+        if len(scan.unpublished) == len(records):
+            self._tails.about_to_complete(scan)
+        self._catalog.publish(scan, records)
+        self._changed.update(zip(itertools.repeat(scan.id), records))
 
     def _turn_down(self, scan: Scan, result: Result) -> None:
         if self._restoring.took(scan, result):

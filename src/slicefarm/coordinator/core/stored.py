@@ -30,6 +30,8 @@ class Stored(ABC):
         self.checks, self._tally = Checks(), FlawTally()
         self.records: dict[str, Record] = {}
         """Of the blobs under its own id. A series has only its flats and darks there."""
+        self.unlisted_inputs: dict[int, str] = {}
+        """Of the volumes that this leader has published slices of, until the stores have all those publications."""
         self.compacted = False
         """These very records are in its manifest."""
         self.moves = 0
@@ -132,6 +134,11 @@ class Stored(ABC):
         return bool(self.unsaved) and not self.compacted
 
     @property
+    def knows_gaps(self) -> bool:
+        """Whether `missing_frames` has all that a status lists."""
+        return True
+
+    @property
     def blobs(self) -> dict[str, Record]:
         """A copy of its records, with that of its manifest if that is a blob."""
         return self.records | ({MANIFEST_SLOT: self.header.manifest} if self.header.manifest else {})
@@ -154,7 +161,7 @@ class Stored(ABC):
         for place, record in sorted(other.records.items(), key=lambda item: item[1].seq):
             if place not in self.records:
                 self.remember(place, replace(record, seq=self.final_slices + 1) if record.seq else record)
-        self.header = replace(self.header, contents={})
+        self.header = replace(self.header, contents={}, gaps=None)
 
     @property
     def state(self) -> ScanState:

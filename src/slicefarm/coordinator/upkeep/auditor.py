@@ -217,7 +217,9 @@ class Auditor:
         if began.ended and not is_named and (spare := spare_manifest(listings)):
             records[MANIFEST_SLOT] = spare
         await declare(self._term, scan, listings)
-        sidecars = {} if MANIFEST_SLOT in records else spares(listings, SIDECAR_KINDS)
+        if began.ended and self._farm.config.archive_dir and sound_copies(listings, "archiving"):
+            self._farm.upkeep.archiving_requested(scan)  # A rebuilt ledger has forgotten that.
+        sidecars = spares(listings, "archiving" if MANIFEST_SLOT in records else SIDECAR_KINDS)
         records, found.has_sidecars = records | sidecars, bool(sidecars)
         targets, draining = self._targets(scan), set(self._farm.fleet.draining)
         whole = await self._term.entry(outer_name(scan.name)) if is_inner(scan.id) else None

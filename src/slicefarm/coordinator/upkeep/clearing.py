@@ -1,7 +1,8 @@
 """A scan that is running in a restored ledger may have ended after the backup.
 
 Workers would publish its slices anew, in another order. So it gets no leases until the stores and the archive have
-shown that they have no fuller manifest of it. If they have, it waits for the rebuild.
+shown that they have no fuller manifest of it. If they have, it waits for the rebuild. If they only have more of its
+publications, it gets those first.
 """
 
 import asyncio
@@ -14,6 +15,8 @@ from slicefarm.coordinator.core.upkeep.archiving import how_far
 from slicefarm.coordinator.salvage import manifests_among
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.declarer import end_as_declared, read_declaration
+from slicefarm.coordinator.upkeep.publications import stores_know_more
+from slicefarm.coordinator.upkeep.rebuilder import catch_up
 from slicefarm.net.complaints import Complaints
 
 _EVERY_S = 0.5
@@ -29,6 +32,9 @@ async def keep_clearing(term: Term) -> NoReturn:
                     if isinstance(scan, Series):
                         listings = await term.salvage.listings(scan.header)
                         await end_as_declared(term, scan, await read_declaration(term, scan.id, listings))
+                    if await stores_know_more(term, scan):
+                        for each in (*scan.sources, scan):
+                            await catch_up(term, each)
                     staffing.scan_cleared(scan)
 
 

@@ -1,8 +1,8 @@
 """Keeps the stores' declaration of a scan that has not ended up to date. Stores write the first one themselves."""
 
-import asyncio
 import contextlib
 from collections.abc import Mapping
+from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
@@ -11,7 +11,6 @@ from slicefarm.blobs.protocol import Listing
 from slicefarm.blobs.sidecars import latest_declaration, pack_declaration, pack_records, read_sidecar
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.stored import Stored
-from slicefarm.coordinator.core.upkeep.audits import RETRY_S
 from slicefarm.coordinator.core.upkeep.repair import sound_copies, spares
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem
@@ -19,12 +18,15 @@ from slicefarm.model.segments import is_inner
 from slicefarm.model.sidecars import Declaration, takes_frames
 from slicefarm.net.hedging import Hedger
 
+_declared = WeakKeyDictionary[Series, object]()
+
 
 async def declare(term: Term, scan: Stored, listings: Mapping[str, Listing]) -> None:
     """What none of these listings has, one gets. The audit that asks then makes the other copies."""
-    if not takes_frames(scan.header):
+    if (header := scan.header).ended:
         return
-    lacking, is_first_rest = list[BlobBatch](), scan.header.phase == "stalled" and not scan.header.is_labelled
+    lacking = list[BlobBatch]()
+    is_first_rest = takes_frames(header) and header.phase == "stalled" and not header.is_labelled
     if _is_worth_declaring(scan) and not is_inner(scan.id):
         latest = latest_declaration(sound_copies(listings, "declaration"))
         with contextlib.suppress(Problem):  # The repairs of frames must not wait for it.
@@ -43,19 +45,14 @@ async def declare(term: Term, scan: Stored, listings: Mapping[str, Listing]) -> 
             term.farm.upkeep.scan_declared(scan)
 
 
-async def declare_end(term: Term, series: Series) -> None:
-    """Before a `finish` is answered, so that no rebuilt ledger undoes it. On full stores, an audit sees to that."""
-    await term.settle()
-    if takes_frames(series.header) and _is_worth_declaring(series):
-        batch, hedger = (
-            pack_declaration(_brought_up_to_date(None, series)),
-            Hedger(machine_of=term.stores.members.machine_of),
-        )
-        with contextlib.suppress(Problem, TimeoutError):
-            stores = [store for store in term.running_tier() if store not in term.farm.fleet.draining]
-            async with asyncio.timeout(RETRY_S):
-                holders = await hedger.ask(stores, lambda it: term.stores.put_copy(it, series.id, batch), 0, need=2)
-            term.farm.fleet.note_writes(series.id, holders)
+async def declare_at_once(term: Term, series: Series) -> None:
+    """Before an answer that no rebuilt ledger may undo. Raises a 503 if no store takes it."""
+    await term.manifests.require_first(series)
+    if (not series.header.ended or term.manifests.is_only_in_ledger(series)) and _is_worth_declaring(series):
+        declaration = _brought_up_to_date(None, series)
+        if _declared.get(series) != declaration.gist:
+            await term.manifests.write_sidecar(series, pack_declaration(declaration))
+            _declared[series] = declaration.gist
 
 
 async def read_declaration(term: Term, scan_id: str, listings: Mapping[str, Listing]) -> Declaration | None:
@@ -65,7 +62,7 @@ async def read_declaration(term: Term, scan_id: str, listings: Mapping[str, List
 
 async def end_as_declared(term: Term, series: Series, declaration: Declaration | None) -> None:
     """A restored ledger may lack its end. If it has gone past that since, the declaration is replaced."""
-    if declaration and declaration.end is not None:
+    if declaration and declaration.end is not None and not series.origin:
         try:
             await term.series.finish(series, declaration.end)
         except Problem as problem:
@@ -75,7 +72,12 @@ async def end_as_declared(term: Term, series: Series, declaration: Declaration |
 
 
 def _is_worth_declaring(scan: Stored) -> bool:
-    """A series may be finished before its first frame, and the stores' own declaration has no end."""
+    """A series may be finished before its first frame, and the stores' own declaration has no end.
+
+    A re-run comes back only from a backup, but its whole segments need its centre and its report.
+    """
+    if scan.origin:
+        return isinstance(scan, Series) and bool(scan.course.volumes.edges)
     return bool(scan.saved_frames or (isinstance(scan, Series) and scan.course.end))
 
 

@@ -99,7 +99,9 @@ async def stores_know_more(term: Term, scan: Stored) -> bool:
 def with_slices(scan: Stored, folders: Iterable[str]) -> list[str]:
     """Those of these folders in which it keeps slices."""
     own = sorted(folder for folder in folders if outer_id(folder) == scan.id)
-    return [it for it in own if is_inner(it) and kind_and_number(it)[0] is Kind.SLICES] if scan.header.is_series else own
+    return (
+        [it for it in own if is_inner(it) and kind_and_number(it)[0] is Kind.SLICES] if scan.header.is_series else own
+    )
 
 
 async def publish_again(term: Term, scan: Scan | Series, folder: str, listings: Mapping[str, Listing]) -> None:

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import contextvars
 import functools
+import itertools
 import logging
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
@@ -101,6 +102,7 @@ class _Rebuilder:
             await self._bury_all(it for it in told if it.scan_id not in spoken_for)
         await self._adopt_in_turn(folders)
         await self._archive_again()
+        self._farm.findings.now_known(buried | {it.id for it in (await term.history.named(folders)).values()})
         if self._farm.config.archive_dir and _ARCHIVE not in self._progress.lacking:
             async with self._containing(_ARCHIVE):
                 if absence := await self._ask_archive(self._stores.why_second_tree_is_absent):
@@ -190,10 +192,10 @@ class _Rebuilder:
         reviver, by_scan = Reviver(self._term, self._progress, found), defaultdict[str, set[str]](set)
         for folder in folders:
             by_scan[outer_id(folder)].add(folder)
-        for scan_id, own in by_scan.items():
-            if own.isdisjoint(self._progress.lacking):
+        for step, (scan_id, own) in itertools.product([reviver.revive, reviver.publish_again], by_scan.items()):
+            if {scan_id, *own}.isdisjoint(self._progress.lacking):
                 async with self._containing(scan_id):
-                    await reviver.revive(scan_id, own)
+                    await step(scan_id, own)
 
     async def _ended_series(self, series_id: str) -> Series | None:
         for name, header in (await self._term.history.named([series_id])).items():

@@ -1,7 +1,7 @@
 """Gives a new or restored ledger the scans that had not ended, and the frames of theirs that it lacks.
 
 Frames are recorded as a store would record them, so the first record of a slot still wins. Slices are computed again,
-but for those in a series' whole segments, which have manifests.
+but for those that a reader has seen listed, and those in a series' whole segments.
 """
 
 import asyncio
@@ -20,6 +20,7 @@ from slicefarm.coordinator.core.upkeep.reviving import frames_among, receipts_to
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.adopter import Adopter, Found
 from slicefarm.coordinator.upkeep.declarer import end_as_declared, read_declaration
+from slicefarm.coordinator.upkeep.publications import publish_again, with_slices
 from slicefarm.model.errors import unavailable
 from slicefarm.model.labels import Rebuilt
 from slicefarm.model.record_set import RecordSet
@@ -42,22 +43,29 @@ class Reviver:
         """`folders` are its own and its segments'. It does nothing if neither the ledger nor a sidecar names it."""
         declaration, left = await read_declaration(self._term, scan_id, await self._list(scan_id)), self._progress.left
         if not (name := next(iter(await self._term.history.named([scan_id])), None)):
-            if not declaration:
+            if not declaration or declaration.header.rerun_of:
                 return
             name = await self._accept(declaration)
         scan = await self._term.scan(name)
         for folder in folders:
             left.pop(folder, None)
-        if scan.header.ended or scan.origin:
+        if scan.header.ended:
             return
         if isinstance(scan, Series):
             await self._catch_up(scan, declaration, [*filter(is_inner, folders)])
-        for folder in sorted(folders):
+        for folder in () if scan.origin else sorted(folders):
             if doubted := await self._record_frames(scan, folder):
                 left[folder] = (
                     f"{name!r} is back without {len(doubted):,} of these frames, such as {min(doubted)}. "
                     "They are damaged, or it cannot be told which version was acknowledged. Send them again."
                 )
+
+    async def publish_again(self, scan_id: str, folders: Collection[str]) -> None:
+        """Once all scans have their frames, since a re-run needs another's."""
+        for name, header in (await self._term.history.named([scan_id])).items():
+            if not header.ended:
+                for folder in with_slices(scan := await self._term.scan_or_series(name), folders):
+                    await publish_again(self._term, scan, folder, await self._list(folder))
 
     async def _accept(self, declaration: Declaration) -> str:
         """A sender that found its scan gone may have taken the name again. The frames then come back under another."""

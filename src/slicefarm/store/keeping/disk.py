@@ -1,7 +1,7 @@
 """A store's own copies, in a pack for each scan. Any thread may call its methods, and they may block.
 
 A ledger may live on the same file system, and without it nothing can be read or deleted. So no write may eat into a
-reserve, whoever asks for it.
+reserve, whoever asks for it. Only the sidecars of scans that are here may have a little, since reads depend on them.
 """
 
 import contextlib
@@ -23,13 +23,14 @@ from slicefarm.ledger.files import sync_directory
 from slicefarm.ledger.formats import read_stamp, stamp_folder
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.paths import remove_folder
+from slicefarm.model.sidecars import is_sidecar
 from slicefarm.store.keeping.blob_source import BlobSource, NoCopyError, is_a_shortage
 from slicefarm.store.keeping.lines import DIRECT_BYTES
 from slicefarm.store.keeping.pack import Extent, Pack, is_ours
 from slicefarm.store.keeping.pulse import Pulse
 
 _USUAL_RESERVE_BYTES, _MOST_RESERVE_BYTES = 256 << 20, 8 << 30
-_RESERVE_FILES = 1000
+_RESERVE_FILES, _SIDECARS_SHARE = 1000, 16
 _KEEP_INDEX_S, _LONGEST_RECALL_S = 20.0, 3600.0
 _QUICK_S, _QUICK_BYTES_PER_S, _WRITES_REMEMBERED = 0.02, 200e6, 8
 _TINY_BYTES = 1 << 15
@@ -96,7 +97,10 @@ class Disk(BlobSource):
         is_large = max(sizes) >= DIRECT_BYTES or sum(sizes) >= max(DIRECT_BYTES, _TINY_BYTES * len(sizes))
         queued_bytes = self._promised_bytes + sum(sizes)  # A quick disk with a long queue is not slow.
         with self.refusing():
-            self.pack_to_write(scan_id).append(blobs, self.taking_room(sum(sizes)), is_large and self._slowness < 1)
+            if all(map(is_sidecar, blobs)) and scan_id in self._folders and self._can_spare(sum(sizes)):
+                self._stamped_pack(scan_id).append(blobs, contextlib.nullcontext, False)
+            else:
+                self.pack_to_write(scan_id).append(blobs, self.taking_room(sum(sizes)), is_large and self._slowness < 1)
         if is_large:
             slowness = (time.monotonic() - began_s) / (_QUICK_S + queued_bytes / _QUICK_BYTES_PER_S)
             self._slowness += (slowness - self._slowness) / _WRITES_REMEMBERED
@@ -115,6 +119,9 @@ class Disk(BlobSource):
         """Raises `OSError` if the disk is full, before a new scan's folder takes inodes from the reserve."""
         if not self.last_free_bytes and self._above_reserve_bytes() <= 0:
             raise _full()
+        return self._stamped_pack(scan_id)
+
+    def _stamped_pack(self, scan_id: str) -> Pack:
         if self._stamped < (version := self.version()):
             stamp_folder(self.folder, version)
             self._stamped = read_stamp(self.folder)
@@ -365,6 +372,9 @@ class Disk(BlobSource):
             with self.complaints.noting("Cannot remove a copy's mark of damage", OSError):
                 (self._marks / scan_id / name).unlink(missing_ok=True)
             self._damaged.discard((scan_id, name))
+
+    def _can_spare(self, size_bytes: int) -> bool:
+        return self._above_reserve_bytes() + reserve_bytes(self.total_bytes) // _SIDECARS_SHARE >= size_bytes
 
     def _above_reserve_bytes(self) -> int:
         space = os.statvfs(self._blobs)

@@ -190,6 +190,9 @@ class Upkeep:
         else:
             self._catalog.save_records(scan, slots)
 
+    def gaps_found(self, scan: Stored) -> None:
+        self._catalog.record_gaps(scan)
+
     def layout_found(self, scan: Stored, layout: str | None) -> None:
         self._catalog.change_header(scan, layout=layout)
 

@@ -36,6 +36,9 @@ class Findings:
     archived_id: str = "0"
     """Of the scan that stores are tried on. The folder of the default never exists."""
 
+    def now_known(self, scan_ids: set[str]) -> None:
+        self.unknown_scans = {place: ids - scan_ids for place, ids in self.unknown_scans.items()}
+
     def got_no_further(self, name: str, scan_id: str, plan: Repairs) -> None:
         self.unspread |= {name: (scan_id, plan.unspread_bytes)} if plan.in_one_rack or plan.only_twice else {}
         self.without_room.update([name] * plan.lacks_room)

@@ -13,6 +13,7 @@ import pytest
 from checker.lab.copies import StoredCopy, copies_in
 from slicefarm.blobs import format as blob_format
 from slicefarm.ledger.formats import read_stamp
+from slicefarm.blobs.sidecars import pack_sidecar
 from slicefarm.model.errors import Problem
 from slicefarm.store import _native
 from slicefarm.store.joining.drafts import Draft
@@ -335,6 +336,18 @@ def test_a_write_that_would_eat_the_reserve_is_refused_until_there_is_room(
     pretend_space(monkeypatch, 258)
     assert disk.free_bytes() == 2 << 20
     disk.write("6d", {NAME: bytes(2 << 20)})
+
+
+def test_only_a_sidecar_of_a_scan_that_is_here_may_have_a_little_of_the_reserve(disk, monkeypatch):
+    sidecar = pack_sidecar("listed", None).blobs
+    pretend_space(monkeypatch, 250)
+    disk.write("5c", sidecar)
+    assert disk.listing("5c").sound == {NAME, *sidecar}
+    with pytest.raises(Problem, match="reserve"):
+        disk.write("6d", sidecar)
+    pretend_space(monkeypatch, 240)
+    with pytest.raises(Problem, match="reserve"):
+        disk.write("5c", pack_sidecar("listed", 1).blobs)
 
 
 @pytest.mark.parametrize("write", [lambda disk: disk.write("6d", {NAME: BLOB}), lambda disk: Draft(disk, "6d", 100)])

@@ -1,13 +1,15 @@
 """The ledger is lost after readers have been given the publications of scans that are still running."""
 
 import shutil
+import signal
 
 import pytest
 
 from tests.system import test_series as many
+from tests.system import test_tombstones
 from tests.system.commands import succeeds
 from tests.system.farm import scan_path
-from tests.system.scans import Scan
+from tests.system.scans import Scan, random_scan
 from tests.system.test_rebuilding import lose_ledger, running
 from tests.system.test_reviving import rebuild, sidecars_in
 from tests.waiting import eventually
@@ -52,3 +54,61 @@ def test_a_running_series_has_the_same_publications_without_any_worker(tmp_path,
                 farm.check(many.volume(each, number))
         if way != "no backup":
             eventually(lambda: not sidecars_in(folder) and farm.cluster()["health"]["level"] == "ok", patience_s=60)
+
+
+def test_a_half_published_scan_goes_on_after_its_last_publication(tmp_path):
+    scan = random_scan(rows=256, columns=64, angles=90)
+    with test_tombstones.running(folder := tmp_path / "farm", stores=2, workers=2) as farm:
+        farm.open(scan)
+        farm.send(scan, scan.slots[:-1])
+        eventually(lambda: all(worker["leased_rows"] for worker in farm.workers().values()))
+        farm.signal("worker-0", signal.SIGSTOP)
+        farm.send(scan, scan.slots[-1:])
+        eventually(lambda: farm.publications(scan))
+        for worker in ("worker-1", "worker-0"):
+            farm.kill(worker)
+        before = farm.publications(scan)
+    lose_ledger(folder, None)
+    with test_tombstones.running(folder, stores=2, workers=2) as farm:
+        for worker in ("worker-1", "worker-0"):
+            farm.kill(worker)
+        assert rebuild(farm)["left"] == {}
+        assert farm.publications(scan) == before
+        farm.restart("worker-0")
+        farm.check(scan)
+        assert farm.publications(scan)[: len(before)] == before
+
+
+def test_slices_that_were_listed_are_not_published_again_for_other_frames(tmp_path):
+    series = many.random_series(12)
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        many.begin(farm, series)
+        many.send(farm, series, range(6))
+        farm.wait(series, "stalled")
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        many.send(farm, series, range(6, 12))
+        listed(farm, series, [0])
+    lose_ledger(folder, backup)
+    with running(folder, coordinators=1) as farm:
+        farm.ingest = farm.declare(series).json()["ingest"]
+        series.frames["projections"][6:] += 50
+        many.send(farm, series, range(6, 12))
+        rebuild(farm)
+        farm.check(many.volume(series, 0))
+
+
+def test_whole_segments_keep_their_order_without_a_rebuild(tmp_path):
+    series = many.random_series(12 * 17, rows=512)
+    again, path = Scan("tests/again", series.settings, series.frames), "/v1/scans/tests/again/report"
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        many.begin(farm, series)
+        many.send(farm, series, range(6))
+        assert farm.ask("PUT", f"{scan_path(series.name)}/reruns/again", json={"deadline_s": 3000}).ok
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        many.send(farm, series, range(6, 12 * 17))
+        before, report = [listed(farm, each, range(17)) for each in (series, again)], farm.get(path).json()
+    lose_ledger(folder, backup)
+    with running(folder, coordinators=1) as farm:
+        farm.kill("worker-0")
+        assert [listed(farm, each, range(17)) for each in (series, again)] == before
+        assert farm.get(path).json() == report

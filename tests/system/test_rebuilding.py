@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from checker.lab.copies import copies_in
 from slicefarm.blobs.protocol import archive_identity
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, MARK_FILE
 from slicefarm.local.cluster import local_cluster
@@ -334,3 +335,21 @@ def test_an_empty_folder_in_the_archive_does_not_contradict_a_tombstone_that_was
         (folder / "store-0/tombstones").write_text('["5c", "g/gone", null]')
         succeeds("rebuild", "--cluster", farm.file)
         assert problem_code(farm.ask("GET", scan_path("g/gone")), 410) == "deleted"
+
+
+def test_an_ended_scan_survives_two_lost_disks_that_had_ledger_members_too(tmp_path):
+    with running(folder := tmp_path / "farm", coordinators=2, stores=6) as farm:
+        farm.run(scan := random_scan())
+        eventually(lambda: not farm.cluster()["audits_pending"])
+        before = told_of(farm, [scan.name])
+        fullest = sorted((store.name for store in folder.glob("store-?")), key=lambda it: -len(copies_in(folder / it)))
+        for node in (lost := [*fullest[:2], "ledger-1", "ledger-2"]):
+            farm.kill(node)
+            shutil.rmtree(folder / node)
+        for node in lost:
+            farm.restart(node)
+        (folder / "ledger-0" / ACCEPT_LOSS_FILE).touch()
+        assert told_of(farm, [scan.name]) == before
+        farm.check(scan)
+        for kind, index in scan.slots:
+            assert farm.get(f"{scan_path(scan.name)}/{kind}/{index}").content == scan.frames[kind][index].tobytes()

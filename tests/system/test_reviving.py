@@ -15,7 +15,7 @@ from tests.system.farm import problem_code, scan_path
 from tests.system.scans import Scan, random_scan
 from tests.system.test_drains import urls_of
 from tests.system.test_rebuilding import lose_ledger, running, told_of
-from tests.system.test_retention import archive
+from tests.system.test_retention import archive, archived
 from tests.waiting import eventually
 
 with_and_without_a_backup = pytest.mark.parametrize("is_restored", [False, True], ids=["no backup", "a backup"])
@@ -218,6 +218,73 @@ def test_the_stores_have_a_series_end_once_its_finish_is_answered(tmp_path, is_e
         assert farm.status(series)["volumes"] == 2
         farm.check(many.volume(series, 1))
         eventually(lambda: farm.status(series)["state"] == "complete", patience_s=20)
+
+
+def test_a_finish_that_no_store_takes_is_not_answered_as_done(tmp_path):
+    series = many.random_series(30)
+    with running(tmp_path / "farm", coordinators=1) as farm:
+        many.begin(farm, series)
+        many.send(farm, series, range(20))
+        for store in ("store-0", "store-1"):
+            farm.kill(store)
+        url = f"{farm.endpoints[0]}{scan_path(series.name)}/finish"
+        assert farm.http.post(url, json={"projections": 24}).status_code == 503
+        farm.restart("store-1")
+        assert many.finish(farm, series, 24).ok
+        farm.kill("coordinator-0")
+    lose_ledger(tmp_path / "farm", None)
+    with running(tmp_path / "farm", coordinators=1) as farm:
+        rebuild(farm)
+        assert farm.status(series)["volumes"] == 2
+
+
+@with_and_without_a_backup
+def test_archiving_that_was_asked_for_goes_on_after_a_rebuild(tmp_path, is_restored):
+    early, late = random_scan(), random_scan()
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        farm.run(late)
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        farm.run(early)
+        archived(farm, early)
+        (folder / "archive").rename(tmp_path / "away")
+        assert archive(farm, late).json()["archive"] == "asked"
+    (tmp_path / "away").rename(folder / "archive")
+    lose_ledger(folder, backup if is_restored else None)
+    with running(folder, coordinators=1) as farm:
+        eventually(lambda: "unknown_scans" in str(farm.cluster()["health"]))
+        rebuild(farm)
+        assert "unknown_scans" not in str(farm.cluster()["health"])
+        eventually(lambda: farm.status(late)["archive"] == "done" and not sidecars_in(folder))
+        farm.check(late)
+
+
+def test_a_restored_series_that_was_old_enough_to_archive_is_whole_and_raises_no_alarm(tmp_path):
+    count = many.EDGE + 408
+    series, plan = many.random_series(count, rows=2, window=128), {"archive_after_s": 2.0}
+    ends = ("projections/7", "projections/299", "volumes/1/slices/0", f"projections/{count - 1}")
+    with test_tombstones.running(folder := tmp_path / "farm", 3, archive_dir=folder / "archive", **plan) as farm:
+        many.begin(farm, series)
+        many.send(farm, series, range(300))
+        farm.wait(many.volume(series, 1))
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        many.send(farm, series, range(300, count))
+        served = [farm.get(f"{scan_path(series.name)}/{end}").content for end in ends]
+        farm.run(younger := random_scan())
+        eventually(lambda: farm.status(younger)["archive"] == "done" and not farm.cluster()["audits_pending"], 120)
+    lose_ledger(folder, backup)
+    with test_tombstones.running(folder, 3, archive_dir=folder / "archive", **plan) as farm:
+        assert rebuild(farm)["left"] == {}
+        farm.ingest = farm.declare(series).json()["ingest"]
+        many.send(farm, series, range(300, 1000))
+        assert problem_code(many.finish(farm, series, 1000), 409) == "conflict"
+        assert many.finish(farm, series, count).ok
+        farm.wait(series)
+        rebuild(farm)
+        succeeds("ready", "--config", folder / "config.toml", "--patience-s", "45")
+        assert [farm.get(f"{scan_path(series.name)}/{end}").content for end in ends] == served
+        eventually(lambda: farm.status(series)["archive"] == "done", 300)
+        assert [farm.get(f"{scan_path(series.name)}/{end}").content for end in ends] == served
+        assert not any(farm.status(series)[key] for key in ("lost", "unreachable"))
 
 
 @pytest.mark.parametrize("coordinators", [1, 2], ids=["SQLite", "etcd"])

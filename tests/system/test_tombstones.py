@@ -17,9 +17,9 @@ from tests.waiting import eventually
 
 
 @contextlib.contextmanager
-def running(folder, stores, **plan):
+def running(folder, stores, workers=1, **plan):
     with (
-        local_cluster(folder, steady_plan(workers=1, stores=stores, store_cores=1, **plan)) as file,
+        local_cluster(folder, steady_plan(workers=workers, stores=stores, store_cores=1, **plan)) as file,
         contextlib.closing(Farm(file)) as farm,
     ):
         yield farm

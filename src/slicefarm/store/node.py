@@ -42,6 +42,7 @@ from slicefarm.store.receiving.intake import Intake
 from slicefarm.store.saving.commits import Committer
 from slicefarm.store.saving.copies import CopyWriter
 from slicefarm.store.saving.drains import Drains
+from slicefarm.store.saving.receipts import Receipts
 from slicefarm.store.serving.bands import BAND_THREADS, BandService
 from slicefarm.store.serving.deletions import Deletions
 from slicefarm.store.serving.peers import PeerService
@@ -93,7 +94,8 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
             stores, committer = Stores(session, config, node.zone), Committer(ledger, outbox, config.membership)
             disk.version = lambda: stores.handshake.version
             writer = CopyWriter(node, disk, stores, Drains(ledger.transact, config.membership.change), write_pool)
-            intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(free), cores_of(node))
+            receipts = Receipts(Path(node.data_dir), committer.commit)
+            intake = Intake(config, node, stores, ledger, writer, receipts.commit, Meter(free), cores_of(node))
             intake.ingest.on_conflict = outbox.frame_refused
             parts = PartService(node.name, disk, writer, intake.receiver, stores)
             deletions = Deletions(ledger, intake.ingest.name_of)
@@ -114,6 +116,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
             routes = [
                 *PeerService(disk, intake.receiver, previews, stores, ledger, tombstones).routes(),
                 *tombstones.routes(),
+                *receipts.routes(),
                 *Revocations(Path(node.data_dir)).routes(),
                 health_route(lambda: ledger.is_in_touch and not disk.pulse.trouble),
                 *parts.routes(),
@@ -148,6 +151,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
                         Expiry(node, config.authority, outbox.complaints).keep_complaining(),
                         intake.run(),
                         committer.run(),
+                        receipts.run(),
                         writer.drains.keep_current(),
                         deletions.run(),
                         views.keep_probing(),

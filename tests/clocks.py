@@ -2,7 +2,8 @@
 
 The clock shows how long the test would have taken on a quick, idle machine. It moves while the event loop waits and
 every other thread sleeps too. It all but stands still while the process is denied a core, or a thread computes or waits
-for a disk. So timeouts, hedges and leases fire because of what a test does, and not because of its neighbours.
+for a disk. Only a step that computes for long in the loop itself takes its time, so it can make a lease end.
+So timeouts, hedges and leases fire because of what a test does, and not because of its neighbours.
 
 It never runs faster than real time, so sockets and sleeping threads need no stand-ins.
 pyproject.toml loads this before slicefarm, which binds `time.monotonic` in default arguments.
@@ -25,6 +26,8 @@ _TURN_S, _READING_S = 20e-6, 1e-6
 """What a turn of the loop and a look at the clock cost, so that polling comes to its deadline."""
 _WHILE_BUSY = 0.02
 """The clock's rate while a thread is busy. One that spins must not stop it for ever."""
+_LONG_STEP_S = 0.5
+"""In the processor's time, which busy neighbours add little to. Every lease is longer."""
 
 _monotonic, _gettime, _sleep = time.monotonic, time.clock_gettime, time.sleep
 _select = selectors.DefaultSelector.select
@@ -34,6 +37,7 @@ class _Clock:
     def __init__(self):
         self.thread, self.now_s = threading.get_ident(), _monotonic()
         self._processes, self._lock = processes.started, threading.RLock()
+        self._computed_s = time.thread_time()
 
     @property
     def is_virtual(self):
@@ -42,6 +46,12 @@ class _Clock:
 
     def advance(self, seconds):
         self.reach(self.now_s + seconds)
+
+    def take_turn(self, least_s):
+        """Only in the loop's thread."""
+        step_s = time.thread_time() - self._computed_s
+        self.advance(max(least_s, step_s * (step_s > _LONG_STEP_S)))
+        self._computed_s += step_s
 
     def reach(self, moment_s):
         with self._lock:
@@ -97,7 +107,7 @@ def select(selector, timeout=None):
         rate = _rate() if left_s else 1
         events = _select(selector, tick_s := min(left_s, _TICK_S))
         waited_s = 0 if events else tick_s * rate
-        clock.advance(max(waited_s, _TURN_S))
+        clock.take_turn(max(waited_s, _TURN_S))
         if events or (left_s := left_s - waited_s - _TURN_S) <= 0:
             return events
     return _select(selector, None if timeout is None else left_s)

@@ -27,6 +27,15 @@ async def test_a_thread_that_computes_takes_little_time():
     assert time.monotonic() - began_s < (time.perf_counter() - real_s) / 4
 
 
+async def test_a_step_that_computes_for_long_in_the_loop_runs_into_the_timeout():
+    with pytest.raises(TimeoutError):  # noqa: PT012
+        async with asyncio.timeout(0.5):
+            until_s = time.thread_time() + 0.7
+            while time.thread_time() < until_s:
+                time.monotonic()
+            await asyncio.sleep(0.01)
+
+
 async def test_a_thread_that_hangs_runs_into_the_timeout():
     released = threading.Event()
     with pytest.raises(TimeoutError):

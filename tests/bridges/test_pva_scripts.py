@@ -1,4 +1,4 @@
-"""Scripts of fixed bugs whose camera attaches only a label, which cannot tell a scan from live view."""
+"""Some scripts of fixed bugs accept frames in `aside/`, and would pass if the bridge began no scan."""
 
 import os
 import subprocess
@@ -35,7 +35,7 @@ CASES = [
 @pytest.mark.skipif(not os.environ.get("SLICEFARM_LONG"), reason="A long run. Set SLICEFARM_LONG=1 for it")
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize(("script", "is_control", "words"), CASES)
-def test_the_script_passes_once_its_camera_attaches_image_mode(script, is_control, words, shared, tmp_path):
-    command = [sys.executable, "-B", Path(__file__).with_name("with_image_mode.py"), shared / f"bugs/{script}.py"]
+def test_the_script_passes_and_its_scans_began(script, is_control, words, shared, tmp_path):
+    command = [sys.executable, "-B", Path(__file__).with_name("counting_scans.py"), shared / f"bugs/{script}.py"]
     result = subprocess.run([*command, *["--control"] * is_control], cwd=tmp_path, stdout=subprocess.PIPE, text=True)
     assert result.returncode == 0 and words in result.stdout, result.stdout

@@ -41,8 +41,8 @@ def test_faults_amid_sectors_break_no_promise(tmp_path):
     assert [fault.kind for fault in history.all(Fault)] == ["kill"] * 3 + ["empty"]
 
 
-@pytest.mark.parametrize("kinds", ["lost_rack,join", ",".join(ON_PLACEMENT)])
-def test_faults_among_racks_break_no_promise(kinds, tmp_path):
+@pytest.mark.parametrize("kinds", ["lost_rack,join", ",".join(ON_PLACEMENT), "mixed_versions"])
+def test_faults_at_a_facility_break_no_promise(kinds, tmp_path):
     history, verdict = run_seed(1, kinds.split(","), tmp_path / "run", etcd=False)
     assert not verdict, f"The history and the logs are in {tmp_path / 'run'}\n{evidence(history, verdict)}"
     assert {fault.kind for fault in history.all(Fault)} >= set(kinds.split(","))

@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import os
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -16,10 +15,9 @@ from tests.system.test_series import begin, finish, random_series, send, volume
 from tests.waiting import eventually
 
 _VOLUMES, _WINDOW = 5, 12
-_LONG = pytest.mark.skipif(not os.environ.get("SLICEFARM_LONG"), reason="It takes minutes. Set SLICEFARM_LONG=1.")
 TIERS = [
     pytest.param({"coordinators": 1, "stores": 2}, id="sqlite"),
-    pytest.param({"coordinators": 2, "stores": 3}, id="etcd", marks=_LONG),
+    pytest.param({"coordinators": 2, "stores": 3}, id="etcd"),
 ]
 
 

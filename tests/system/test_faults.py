@@ -5,9 +5,21 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from tests.plans import STATED
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.waiting import eventually
+
+
+@pytest.fixture(params=[STATED, None], ids=["stated", "measured"])
+def start_farm(start_farm, request):
+    def start(**plan):
+        declare = (farm := start_farm(capacities=request.param, **plan)).declare
+        if not request.param:  # A busy machine is rightly found to be slow, until it is measured again.
+            farm.declare = lambda scan: eventually(lambda: [it for it in [declare(scan)] if it.status_code != 429])[0]
+        return farm
+
+    return start
 
 
 @pytest.mark.parametrize("withheld", [0, -1], ids=["with every frame saved", "before the last frame"])

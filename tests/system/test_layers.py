@@ -94,6 +94,17 @@ def test_a_store_that_fails_between_the_layers_costs_no_slice_a_copy(farm, fault
     farm.check(scan)
 
 
+def test_no_slice_loses_a_copy_if_all_stores_restart_between_the_layers_while_no_frame_comes(farm):
+    """The scan may stall meanwhile, and then its slices need not go in layers."""
+    scan = nearly_sent(farm)
+    for store in ("store-0", "store-1", "store-2"):
+        farm.kill(store)
+        farm.restart(store)
+    finish(farm, scan)
+    farm.kill("store-1")
+    farm.check(scan)
+
+
 def test_a_lost_workers_rows_go_on_without_its_layers(farm):
     scan = nearly_sent(farm)
     with Client.from_file(farm.file) as client, ThreadPoolExecutor() as pool:

@@ -13,6 +13,8 @@ from slicefarm.model.records import OPEN, ScanKeys
 
 SEGMENT_RECORDS = 8192
 """This is part of the stored format."""
+SEGMENT_ANGLES = 16 * SEGMENT_RECORDS
+"""With more measured angles in its records, a segment of slices would outgrow the records of the longest scan."""
 _SERIES_DIGITS = 16
 
 
@@ -88,9 +90,9 @@ def frame_home(series_id: str, slot: str) -> str:
     return inner_id(series_id, Kind.FRAMES, int(index) // SEGMENT_RECORDS) if kind == "projections" else series_id
 
 
-def volumes_a_segment(rows: int) -> int:
-    return max(1, SEGMENT_RECORDS // rows)
+def volumes_a_segment(rows: int, kept_angles: int = 1) -> int:
+    return max(1, min(SEGMENT_RECORDS // rows, SEGMENT_ANGLES // kept_angles))
 
 
-def slice_home(series_id: str, rows: int, volume: int) -> str:
-    return inner_id(series_id, Kind.SLICES, volume // volumes_a_segment(rows))
+def slice_home(series_id: str, segment_volumes: int, volume: int) -> str:
+    return inner_id(series_id, Kind.SLICES, volume // segment_volumes)

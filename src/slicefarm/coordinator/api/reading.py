@@ -27,7 +27,7 @@ from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.measured import ANGLES_HEADER
 from slicefarm.model.records import Header, Record, blob_name
 from slicefarm.model.scan import slot
-from slicefarm.model.segments import frame_home, segment_name, slice_home
+from slicefarm.model.segments import frame_home, segment_name, slice_home, volumes_a_segment
 from slicefarm.net.server import parse, requested_scan
 
 RESTS_ON = web.ResponseKey[tuple[str, list[int]]]("rests_on")
@@ -80,7 +80,8 @@ def _in_segment(series: Header, asked: Mapping[str, str]) -> tuple[str, str] | N
     volume, row, rows = asked.get("volume", ""), asked.get("row", ""), series.summary.rows if series.summary else 0
     if not (volume.isdecimal() and row.isdecimal() and int(row) < rows):
         return None
-    return slice_home(series.id, rows, int(volume)), slot("slices", int(volume) * rows + int(row))
+    home = slice_home(series.id, series.segment_volumes or volumes_a_segment(rows), int(volume))
+    return home, slot("slices", int(volume) * rows + int(row))
 
 
 @in_turn

@@ -53,7 +53,7 @@ class Series(Queued):
     ) -> None:
         self._course = course or Course(
             Tally(SEGMENT_RECORDS, 0 if origin else settings.angles),
-            Tally(volumes_a_segment(settings.slices), settings.windowing.count),
+            Tally(header.segment_volumes or volumes_a_segment(settings.slices), settings.windowing.count),
         )
         unsaved = Unsaved({}) if origin else _UnsavedOfSeries(settings, self._course.projections)
         super().__init__(name, replace(header, is_series=True), settings, unsaved, origin)

@@ -18,11 +18,9 @@ from slicefarm.model.messages.workers import Placing
 from slicefarm.model.records import FromFrames, Record
 from slicefarm.model.report import Report
 from slicefarm.model.scan import ScanSettings, slot, volume_name
-from slicefarm.model.segments import Kind, inner_id, segment_name, slice_home
+from slicefarm.model.segments import SEGMENT_ANGLES, Kind, inner_id, segment_name, slice_home
 from slicefarm.model.selection import numbers_of, runs_of
 
-_MOST_ANGLES_A_SLICE = 16
-"""With more in their records, a segment of slices would outgrow the records of the longest scan."""
 _ANGLES_GONE = "It has only the planned angles, since the measured ones are with frames that cannot be found."
 _FRAMES_AWAY = "Its frames are out of reach, so any warnings about frames of zeros or measured angles are left out."
 
@@ -52,7 +50,7 @@ class Volume(Scan):
         self.placing = Placing(
             series.origin.scan_id if series.origin else series.id,
             self.projections.start,
-            slice_home(series.id, settings.slices, number),
+            slice_home(series.id, series.course.volumes.size, number),
             number * settings.slices,
         )
         self.home: Segment | None = None
@@ -150,7 +148,8 @@ class Volume(Scan):
         return taken
 
     def _from_frames(self) -> FromFrames | None:
-        has_room = self.declared.angles <= _MOST_ANGLES_A_SLICE * self.declared.slices
+        place = self.number % self.series.course.volumes.size  # A segment as 0.9.0 made them can run out of room.
+        has_room = (place + 1) * self.declared.angles <= SEGMENT_ANGLES
         angles_deg = self.acquired.angles_deg if self.declared.measured_angles and has_room else ()
         return FromFrames(runs_of(sorted(self.blanks)), angles_deg) if self.blanks or angles_deg else None
 

@@ -10,7 +10,9 @@ Found by models testing series, the clients and the core from outside. None take
 | A re-run that ended a sweep made 13 volumes, where the one before the sweep had 3 | A sweep drops the count | Its origin keeps it |
 | A volume's status met an assertion if its series was deleted meanwhile | Each route had to check again after each wait | The state of a deleted scan raises the 410 itself |
 
-**What is left.** A segment has up to 8,192 slices. With one row and 1,800 angles in each volume, their angles would make its records 130 MB, so they are kept only up to 16 for each slice. Smaller segments would change how a rebuild finds volumes, and keeping the original's manifests would break `no_orphans`. That case has an expected failure.
+**Thin volumes.** A segment has up to 8,192 slices. With one row and 1,800 angles in each volume, their angles would make its records 130 MB. So at first they were kept only up to 16 for each slice.
+Smaller segments were thought to change how a rebuild finds volumes, but a series' manifest already has their size. Such a re-run now gets segments of at most 131,072 angles.
+Nodes of 0.9.0 assume the usual size. So a re-run that is accepted before `finalize` keeps angles only until a segment has that many, and its other recipes say what they lack.
 
 **Cost.** A slice's record has one more field, which nodes of 0.9.0 ignore, and drop if they move its copies.
 

@@ -28,7 +28,7 @@ async def test_a_thread_that_computes_takes_little_time():
 
 
 async def test_a_step_that_computes_for_long_in_the_loop_runs_into_the_timeout():
-    with pytest.raises(TimeoutError):  # noqa: PT012
+    with pytest.raises(TimeoutError):
         async with asyncio.timeout(0.5):
             until_s = time.thread_time() + 0.7
             while time.thread_time() < until_s:

@@ -1,6 +1,6 @@
 """Runs an outside script of the bridges as it is, and says how many scans began.
 
-    python tests/bridges/counting_scans.py SCRIPT [ARGUMENT...]
+python tests/bridges/counting_scans.py SCRIPT [ARGUMENT...]
 """
 
 import runpy

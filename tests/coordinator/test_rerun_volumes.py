@@ -1,12 +1,14 @@
 """What a volume of a re-run says of frames that belong to another scan."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from slicefarm.coordinator.api.reading import _in_segment
 from slicefarm.model.blanks import blank_digest
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.stores import SavedFrames
-from slicefarm.model.segments import Kind, inner_id
+from slicefarm.model.segments import SEGMENT_ANGLES, Kind, inner_id
 from tests.coordinator.stage import Stage, record_frames
 from tests.coordinator.terms import next_term
 from tests.coordinator.test_segments import WINDOW, acquiring, records_of
@@ -37,10 +39,34 @@ async def recipes_around_a_deletion(rows, is_measured):
         return before, after.settings
 
 
-@pytest.mark.parametrize(("rows", "is_measured"), [(2, False), (3, True)])
+@pytest.mark.parametrize(("rows", "is_measured"), [(2, False), (2, True), (3, True)])
 async def test_it_keeps_its_recipe_when_the_original_is_deleted(rows, is_measured):
     before, after = await recipes_around_a_deletion(rows, is_measured)
     assert after == before
+
+
+async def test_more_measured_angles_than_one_segment_has_room_for_are_all_kept():
+    window, count = 8192, SEGMENT_ANGLES // 8192 + 2
+    stage, planned = Stage(), series_settings(9 * count, rows=1, columns=16, fps=1000, window=window)
+    stage.save(series := stage.accept("g/a", replace(planned, measured_angles=True)), ["flats/0"])
+    record_frames(stage.ledger, series.id, series.records)
+    rerun = stage.rerun("g/b", series, volumes=count)
+    for number in range(count):
+        frames = records_of(numbers := range(number * window, (number + 1) * window))
+        angles = [(k + k % 2 / 4) * 180 / window for k in numbers]
+        frames = {slot: replace(it, angle_deg=at) for at, (slot, it) in zip(angles, frames.items(), strict=True)}
+        record_frames(stage.ledger, home := inner_id(series.id, Kind.FRAMES, number), frames)
+        stage.farm.frames.reported(SavedFrames(home, frames, {"store": 1.0}))
+        work_off(stage, rerun)
+    assert rerun.status().state == "complete"
+    stage.farm.lifecycle.scan_deleted(series)
+    stage.settle()
+    async with next_term(stage) as term:
+        last = await term.series.volume(rerun := await term.scan("g/b"), count - 1)
+        await term.series.recall_frames(last, must_know=True)
+        assert np.diff(last.recipe().settings.angles_deg) == pytest.approx(np.diff(angles))
+        compacted = replace(rerun.header, summary=rerun.status())
+        assert _in_segment(compacted, {"volume": str(count - 1), "row": "0"}) == last.stored_as("slices/0")
 
 
 async def test_it_lists_its_missing_frames_once_the_rerun_has_ended():

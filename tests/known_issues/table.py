@@ -12,9 +12,6 @@ OPEN_BUGS = {
     "Missing copies can wait": [
         Plain("test_copies.py::test_a_store_that_is_nine_tenths_full_has_room_for_a_third_copy"),
     ],
-    "A re-run of a series can lose part of its recipe": [
-        Plain("test_series.py::test_a_thin_reruns_volume_keeps_its_measured_angles_when_the_original_is_deleted"),
-    ],
     "Two senders can mix one scan": [
         Plain("test_senders.py::test_two_acquisitions_that_opened_an_empty_scan_do_not_complete_it"),
         Plain("test_senders.py::test_a_mixture_gives_no_slice_although_its_store_reports_late"),

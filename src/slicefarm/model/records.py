@@ -132,6 +132,8 @@ class Header(msgspec.Struct, frozen=True):
     """Releases up to 0.8.0 noted none."""
     software: str = ""
     """The release that accepted it, or gave it its engine. See `software_of`."""
+    segment_volumes: int = 0
+    """Set for a re-run of a series with measured angles, whose segments must have room for those."""
     overran_after: int = 0
     """Scans up to this `number` were admitted without some of its work, so it gives way to them under any leader."""
     joined: tuple[int, bool] | None = None

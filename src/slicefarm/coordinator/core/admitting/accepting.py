@@ -21,10 +21,12 @@ from slicefarm.coordinator.core.reruns import plan_rerun
 from slicefarm.coordinator.core.series.series import Series, new_scan
 from slicefarm.coordinator.core.tails import Tails
 from slicefarm.coordinator.core.upkeep.losses import Losses
+from slicefarm.model.engines import AsIn09, for_engine
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.records import Header
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.segments import volumes_a_segment
 
 _SHORT_QUEUE = 32
 """A longer one takes long to schedule, so new re-runs wait for the next tick."""
@@ -80,6 +82,9 @@ class Accepting:
             rerun_of=source.name,
             flats_from=origin.lender,
         )
+        may_go_back = isinstance(for_engine(header.engine, settings), AsIn09)
+        if settings.is_series and settings.measured_angles and not may_go_back:
+            header = replace(header, segment_volumes=volumes_a_segment(settings.slices, settings.first_volume.angles))
         scan = new_scan(name, header, settings, origin)
         scan.borrow_frames(source, lender)
         if isinstance(scan, Series) and (length := scan.borrowed_length) is not None:

@@ -23,7 +23,7 @@ from slicefarm.model.report import Report
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
 from slicefarm.model.segments import SEGMENT_RECORDS, Kind, kind_and_number, volumes_a_segment
 
-_MOST_LISTED = 1000
+_MOST_LISTED, _LISTED_SEGMENTS = 1000, 8
 _HURRIED_S = 0.6
 _MOST_RECENT, _RECENT_RECORDS = 256, 20_000
 
@@ -263,6 +263,16 @@ class Series(Queued):
     def unwritten_bytes(self) -> float:
         slices = self._course.volumes.limit * self.declared.slices - self.final_slices
         return len(self.unsaved) * self.declared.frame_bytes + slices * self.volume_settings.packed_slice_bytes
+
+    @property
+    def knows_gaps(self) -> bool:
+        return not self.unseen_gaps
+
+    @property
+    def unseen_gaps(self) -> set[int]:
+        """The segments that must be loaded before a status lists its missing frames."""
+        tally = self._course.projections
+        return set(sorted(tally.partial)[:_LISTED_SEGMENTS]).intersection(tally.unseen)
 
     def missing_frames(self, lost: Collection[str] = ()) -> dict[FrameKind, list[int]]:
         """Of the projections, only the first few. Until the series is finished, none after the last that came."""

@@ -85,7 +85,7 @@ These come from reading, or were seen once. [Copies](bug-leads-on-copies-and-rec
 - A rebuild can forget a pending `archive`. Health showed `unknown_scans` just after one.
 - With two of five ledger members on 0.9.0, four waited for the fifth. A paused one makes recovery take 10 to 18 s.
 - Over 200 scans may be admitted beside resumed ones. A series that awaits its first flat may count as overrun for good.
-- `rerun --incomplete` waits on a stalled series that lacks only its last frame. `watch --export 'out/{name}'` fails for `pin.nxs.h5`.
+- `watch --export 'out/{name}'` fails for `pin.nxs.h5`.
 - In one overloaded run, most frames timed out for 100 s after the faults had ended.
 
 ## The known bugs

@@ -17,6 +17,9 @@ from checker.lab.upgrades import Upgrade
 from checker.workload.client import Client
 from checker.workload.scans import SLICEFARM
 
+RACK_MENDED_WITHIN_S = 120
+"""While new scans keep coming."""
+
 
 class Facility:
     def __init__(self, saboteur: Saboteur, cluster: Cluster, client: Client) -> None:
@@ -33,6 +36,7 @@ class Facility:
         if step.kind == "lost_rack":
             rack = (await self._leader()).node.rack
             await self._destroy(step, [process for process in self._cluster.processes if process.node.rack == rack])
+            await self.wait_until_ready(RACK_MENDED_WITHIN_S)
         elif step.kind in ON_PLACEMENT:
             await self._misplacing.take(step, rng)
         elif step.kind == "mixed_versions":
@@ -43,8 +47,8 @@ class Facility:
             await asyncio.gather(change, self._restart_the_leader(rng) if step.role == "store" else asyncio.sleep(0))
             await asyncio.sleep(step.for_s)
 
-    async def wait_until_ready(self) -> None:
-        await self._slicefarm("ready", "--config", self._cluster.config_file, "--patience-s", REPAIR_WITHIN_S)
+    async def wait_until_ready(self, within_s: float = REPAIR_WITHIN_S) -> None:
+        await self._slicefarm("ready", "--config", self._cluster.config_file, "--patience-s", within_s)
 
     def _two_stores(self, settled: Audit, rng: random.Random) -> list[Process]:
         """The two that share the most, but for those with the only copies of a scan that has not ended."""

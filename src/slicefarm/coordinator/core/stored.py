@@ -40,6 +40,8 @@ class Stored(ABC):
         self.last_frame = LastFrame()
         self.has_resumed = False
         """It had stalled, and its new place in the queue has not been judged yet."""
+        self.is_held = False
+        """A re-run of a series, while a rebuild replaces it or its segments. Stalling would cost it its source."""
         self.has_stopped = False
         """A series whose frames, or whose source's, no longer come. It does not stall while it has work or a source."""
 

@@ -88,19 +88,21 @@ class _Rebuilder:
         await share_revocations(term)
         told = {it for some in (rejoiner.tombstones, *tombstones.values()) for it in some}
         graves = {it.scan_id: it for it in told if it.deleted_at}
-        await self._bury_all(graves.values())
+        in_use = [it for it in graves.values() if self._users_of(it.scan_id)]  # Those re-runs may have completed.
+        await self._bury_all(it for it in graves.values() if it not in in_use)
         folders = set[str]().union(*(await self._ask_all(self._stores.list_scans)).values())
         if self._farm.config.archive_dir:
             async with self._containing(_ARCHIVE):
                 self._archived = await self._ask_archive(self._list_archive)
                 await self._forget_empty_folders({it.scan_id for it in told} - graves.keys())
         buried = {each for each in folders | self._archived if outer_id(each) in graves}
-        await term.series.claim_folders(buried)  # So that a deleted series' segments are erased too.
         folders = (folders | self._archived) - buried
         if _ARCHIVE not in self._progress.lacking:  # A tombstone with no moment counts only if nothing contradicts it.
             spoken_for = graves.keys() | map(outer_id, folders)
             await self._bury_all(it for it in told if it.scan_id not in spoken_for)
         await self._adopt_in_turn(folders)
+        await self._bury_all(in_use)
+        await term.series.claim_folders(buried)  # So that a deleted series' segments are erased too.
         await self._archive_again()
         self._farm.findings.now_known(buried | {it.id for it in (await term.history.named(folders)).values()})
         if self._farm.config.archive_dir and _ARCHIVE not in self._progress.lacking:
@@ -172,7 +174,6 @@ class _Rebuilder:
         scans = {each: it for each, it in ended.items() if it.is_series}  # An earlier run may have been cut short.
         scans |= {each: it.label.header for each, it in found.items() if not is_inner(each)}
         adopter, running = Adopter(self._term, self._progress, found), self._farm.catalog.open.values()
-        await self._cancel([scan for scan in running if scan.id in found and scan.origin])
         with adopter.halting(scan for scan in running if scan.id in found):  # A backup caught them on their way.
             for header in sorted(scans.values(), key=lambda it: it.accepted_at or 0):
                 async with self._containing(header.id):
@@ -236,12 +237,15 @@ class _Rebuilder:
         if not entry:
             self._farm.upkeep.tombstone_found(tombstone)
         elif entry.header.id == tombstone.scan_id and entry.header.phase != "deleted":
-            if scan := self._farm.catalog.in_memory(tombstone.scan_id):
-                await self._cancel(self._farm.catalog.users_of(scan))
+            await self._cancel(self._users_of(tombstone.scan_id))
+            scan = self._farm.catalog.in_memory(tombstone.scan_id)
             self._farm.lifecycle.scan_deleted(scan or entry, tombstone.deleted_at)
         else:
             return
         self._progress.deleted += 1
+
+    def _users_of(self, scan_id: str) -> list[Queued]:
+        return self._farm.catalog.users_of(scan) if (scan := self._farm.catalog.in_memory(scan_id)) else []
 
     async def _cancel(self, reruns: list[Queued]) -> None:
         for rerun in reruns:

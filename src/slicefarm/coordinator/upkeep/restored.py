@@ -15,6 +15,7 @@ from slicefarm.coordinator.salvage import WENT_FURTHER
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.scrubber import Scrubber
 from slicefarm.model.errors import Problem
+from slicefarm.model.labels import Label
 from slicefarm.model.records import Header, blob_name
 from slicefarm.model.segments import is_inner
 from slicefarm.model.sidecars import is_sidecar
@@ -42,7 +43,8 @@ class Restored:
             return False
         if has_more_of(scan, archived):
             values = await self._term.salvage.archived_manifest(scan.header, archived)
-            ended = await asyncio.to_thread(build_scan, scan.name, scan.header, values) if values else None
+            header = label.header if (label := Label.found_in(values or {})) else scan.header
+            ended = await asyncio.to_thread(build_scan, scan.name, header, values) if values else None
         if self._farm.catalog.in_memory(scan.id) is not scan:
             return True  # Deleted meanwhile.
         if not ended or not scan.agrees_with(ended):

@@ -97,6 +97,8 @@ class Volumes:
     def open_more(self, series: Series) -> None:
         if series.header.phase != "active" or series.failures.verdict or series.id in self._catalog.unsettled_reruns:
             return
+        if series.is_held:
+            return
         owner, volumes, windowing = series.source or series, series.course.volumes, series.declared.windowing
         saved, settings = owner.course.projections, series.volume_settings
         for each, kind in ((owner, Kind.FRAMES), (series, Kind.SLICES)):

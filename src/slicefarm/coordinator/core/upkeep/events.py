@@ -4,11 +4,12 @@ import logging
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.catalog_view import Entry
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.health.logbook import Logbook
-from slicefarm.coordinator.core.last_frame import LastFrame
 from slicefarm.coordinator.core.lifecycle import Lifecycle
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.queued import Queued
@@ -90,7 +91,9 @@ class Upkeep:
         self._restoring.stop(scan.id)
         scan.catch_up_with(ended)
         if not scan.header.ended:
-            scan.last_frame = LastFrame()  # It ended long ago, and nobody has its tail.
+            scan.header = replace(
+                scan.header, tail_s=ended.header.tail_s, least_tail_s=ended.header.least_tail_s, tail_from=None
+            )
             self._catalog.change_phase(scan, "complete")
             self._lifecycle.release(scan)
         self.scan_archived(scan)
@@ -105,11 +108,18 @@ class Upkeep:
 
     def scan_halted(self, scan: Stored) -> None:
         """The stores have a manifest of it, so it is running only because the ledger is from a backup."""
+        if not scan.origin:
+            self._stall(scan)
+        elif isinstance(scan, Series):
+            self._lifecycle.hold(scan)
+
+    def _stall(self, scan: Stored) -> None:
         if scan.header.phase == "active":
             self._catalog.change_phase(scan, "stalled")
             self._lifecycle.release(scan)
 
     def scan_resumed(self, halted: Stored) -> None:
+        halted.is_held = False
         if halted.header.phase == "stalled":
             halted.silent_since_s = self._fleet.now_s
             self._catalog.change_phase(halted, "active")
@@ -117,7 +127,7 @@ class Upkeep:
     def scan_found(self, scan: Stored, manifest: Record) -> None:
         """It takes the place of any beginning of it that the ledger's backup had."""
         if known := self._catalog.in_memory(scan.id):
-            self.scan_halted(known)
+            self._stall(known)
         users = self._catalog.users_of(known) if known else []
         self._findings.ended_in_archive.discard(scan.id)
         self._restoring.stop(scan.id)

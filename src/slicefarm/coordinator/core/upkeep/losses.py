@@ -82,6 +82,8 @@ class Losses:
             note = "Its recipe went with its manifest. What is left can be read one frame or slice at a time."
         else:
             note = "Until its manifest is back, what is in reach can be read one frame or slice at a time."
+        if for_good and (entry := self._catalog.entry(name)):
+            note += f" Its id is {outer_id(entry.header.id)}."
         self.unreadable(name, for_good, MANIFEST_SLOT, note, readable)
 
     def _record(self, name: str, now_lost: Absent | None, unreachable: Absent | None) -> None:

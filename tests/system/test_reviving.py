@@ -335,3 +335,64 @@ def test_a_following_rerun_keeps_its_report_if_its_restored_series_is_finished_b
         rebuild(farm)
         eventually(lambda: farm.get("/v1/scans/tests/again").json()["state"] == "complete")
         assert farm.get("/v1/scans/tests/again/recipe").json() == before
+
+
+def test_a_drain_that_only_the_backup_knows_of_excuses_no_store_from_a_rebuild(tmp_path):
+    scan, path = random_scan(), "/v1/cluster/draining/"
+    with running(folder := tmp_path / "farm", coordinators=1, stores=4) as farm:
+        assert all(farm.ask("PUT", path + store).ok for store in ("store-2", "store-3"))
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        assert all(farm.ask("DELETE", path + store).ok for store in ("store-2", "store-3"))
+        farm.open(scan)
+        for store in ("store-0", "store-1"):
+            farm.kill(store)
+        farm.ingest = urls_of(farm, "store-2")
+        farm.send(scan, scan.slots[:9])
+    lose_ledger(folder, backup)
+    with running(folder, coordinators=1, stores=4) as farm:
+        for store in ("store-2", "store-3"):
+            farm.kill(store)
+        assert "no answer from store-2" in farm.http.post(farm.endpoints[0] + "/v1/cluster/rebuild").text
+        farm.restart("store-2")
+        assert farm.ask("PUT", path + "store-3").ok
+        farm.kill("coordinator-0")
+        farm.restart("coordinator-0")
+        rebuild(farm)
+        assert farm.status(scan)["saved_frames"] == 9
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_rerun_that_had_completed_is_never_called_cancelled(tmp_path, is_deleted):
+    path = scan_path((series := many.random_series(24)).name)
+    with running(folder := tmp_path / "farm", 1) as farm:
+        many.begin(farm, series)
+        many.send(farm, series, range(14))
+        assert farm.ask("PUT", f"{path}/reruns/again", json={"filter": "hann", "deadline_s": 3000}).ok
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        many.send(farm, series, range(14, 24))
+        assert many.finish(farm, series, 24).ok
+        eventually(lambda: farm.get("/v1/scans/tests/again").json()["state"] == "complete")
+        assert not is_deleted or farm.ask("DELETE", path).ok
+    lose_ledger(folder, backup)
+    with running(folder, 1) as farm:
+        rebuild(farm)
+        assert farm.get("/v1/scans/tests/again").json()["state"] == "complete"
+    assert "scan_cancelled" not in (folder / "logs/coordinator-0.log").read_text()
+
+
+def test_a_scan_that_is_found_in_the_archive_keeps_its_tail(tmp_path):
+    scan = random_scan()
+    with running(folder := tmp_path / "farm", 1) as farm:
+        farm.run(first := random_scan())
+        archived(farm, first)
+        farm.open(scan)
+        farm.send(scan, scan.slots[:9])
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        farm.send(scan, scan.slots[9:])
+        farm.wait(scan)
+        archived(farm, scan)
+        before = farm.status(scan)
+    lose_ledger(folder, backup)
+    with running(folder, 1) as farm:
+        farm.wait(scan)
+        assert farm.status(scan) == before

@@ -49,6 +49,7 @@ from slicefarm.model.records import (
     OPEN,
     PATIENT_ORDER,
     REBUILT_KEY,
+    RECENT_DRAINS_KEY,
     ROSTER_KEY,
     SEALED_KEY,
     SILENCES_KEY,
@@ -83,6 +84,8 @@ class Catalog(CatalogView):
         self.sealed: set[str] = decoded(values.get(SEALED_KEY), set[str]) or set()
         """The draining stores that no new record of a frame or a slice may name."""
         self.draining |= self.sealed  # A rescued ledger may have kept only that record.
+        since, names = decoded(values.get(RECENT_DRAINS_KEY), tuple[int, set[str]]) or (0, set())
+        self._recent_drains = names if since == self.indexes.feed_start else set()
         self.changes = Changes.found_in(values)
         self.places = decoded(values.get(PLACES_KEY), Nodes) or Nodes()
         self.archive_identity = decoded(values.get(ARCHIVE_KEY), str)
@@ -318,8 +321,18 @@ class Catalog(CatalogView):
             del self.lost[name]
             self.writes.append(Write({}, [key]))
 
+    @property
+    def surely_draining(self) -> set[str]:
+        """A drain that a restored ledger has from its backup may have been undone since, and its store have data."""
+        is_current = self.indexes.is_rebuilt or not self.indexes.feed_start
+        return self.draining if is_current else self.draining & self._recent_drains
+
     def change_draining(self, node: str, draining: bool) -> None:
         (self.draining.add if draining else self.draining.discard)(node)
+        if draining and node not in self.surely_draining:
+            self._recent_drains.add(node)
+            recent = self.indexes.feed_start, sorted(self._recent_drains)
+            self.writes.append(Write({RECENT_DRAINS_KEY: msgspec.msgpack.encode(recent)}))
         self.sealed &= self.draining
         self._write_drains()
 

@@ -42,7 +42,7 @@ async def _never_ended(term: Term, scan: Stored) -> bool:
     """Or not in a way that a rebuild could bring back. A manifest is on two machines, so one may be silent."""
     fleet, listings = term.farm.fleet, await term.salvage.listings(scan.header)
     archived = await term.salvage.archived(scan.header) if term.farm.catalog.archive_identity else set[str]()
-    unheard = {*fleet.members.in_zone("tier")} - listings.keys() - fleet.draining
+    unheard = {*fleet.members.in_zone("tier")} - listings.keys() - term.farm.catalog.surely_draining
     if archived is None or fleet.members.machines(unheard) > 1:
         return False
     for manifest in manifests_among(listings, archived):

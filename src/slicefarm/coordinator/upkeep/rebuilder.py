@@ -228,7 +228,7 @@ class _Rebuilder:
     async def _ask_all(self, ask: Callable[[str], Coroutine[Any, Any, T]]) -> dict[str, T]:
         """A store that is away may be the only one to know of a deletion."""
         fleet, (answers, _) = self._farm.fleet, await self._broadcast.ask("help to rebuild the ledger", ask)
-        if silent := {*fleet.members.in_zone("tier")} - answers.keys() - fleet.draining:
+        if silent := {*fleet.members.in_zone("tier")} - answers.keys() - self._farm.catalog.surely_draining:
             raise unavailable(f"There is no answer from {min(silent)}. Start it, or drain it if it is gone for good.")
         return answers
 
@@ -286,7 +286,7 @@ class _Rebuilder:
         except Problem as problem:
             doubt = problem.detail
         listings, silent = await self._broadcast.list_scan(self._stores, scan_id)
-        for store in {*fleet.members.in_zone("tier")} - listings.keys() - fleet.draining:
+        for store in {*fleet.members.in_zone("tier")} - listings.keys() - self._farm.catalog.surely_draining:
             is_away = store in silent or not fleet.is_up(store)
             doubt = f"There is no answer from {store}." if is_away else f"{store} cannot read this folder."
         for manifest in (it for it in manifests_among(listings, archived) if not (ended and is_named(it, ended))):

@@ -154,7 +154,8 @@ class Reviver:
 
     async def _list(self, folder: str) -> dict[str, Listing]:
         listings, _ = await self._broadcast.list_scan(self._term.stores, folder)
-        if unheard := {*self._farm.fleet.members.in_zone("tier")} - listings.keys() - self._farm.fleet.draining:
+        needed = {*self._farm.fleet.members.in_zone("tier")} - self._farm.catalog.surely_draining
+        if unheard := needed - listings.keys():
             raise unavailable(f"{min(unheard)} does not list the folder {folder}.")
         return listings
 

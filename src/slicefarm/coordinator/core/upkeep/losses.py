@@ -20,7 +20,7 @@ from slicefarm.coordinator.core.stored import Stored
 from slicefarm.model.api import Absent, ClusterStatus, ScanStatus
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import MANIFEST_SLOT, Header
-from slicefarm.model.segments import outer_name
+from slicefarm.model.segments import outer_id, outer_name
 from slicefarm.model.series import counted_within
 
 _SLOTS_NAMED, _SCANS_NAMED = 10, 100

@@ -293,6 +293,18 @@ async def test_a_ledger_of_0_9_0_which_excused_nobody_waits_for_a_long_dead_stor
     assert await cluster.run(running, fresh=running * is_cold) == (set() if is_cold else {*running})
 
 
+@pytest.mark.parametrize(("later", "earlier_s"), [(["coordinator-0", "store-0", "store-1"], 0), (["coordinator-0"], 2)])
+async def test_a_snapshot_of_0_9_0_serves_no_node_that_was_cut_off_since(later, earlier_s):
+    await (cluster := Cluster(random.Random(0), stores=4)).settle()
+    await cluster.run(later, earlier_s)
+    snapshot, calls = copy.deepcopy(cluster.disk), cluster.disk.last_calls
+    snapshot.last_calls = {name: calls[name] for name in calls if not name.startswith((EXCUSED, "witnesses"))}
+    assert await cluster.run(later) == {*later}
+    cluster.disk = snapshot
+    cluster.restart_ledger()
+    assert not await cluster.run([name for name in cluster.marks if name not in later])
+
+
 async def test_a_node_whose_disk_hangs_has_shown_its_mark_and_holds_up_no_restart():
     class OnAHungDisk(SimpleNamespace):
         def __setattr__(self, *_):

@@ -479,10 +479,27 @@ async def test_the_operator_s_word_on_a_member_holds_for_the_nodes_on_its_host(t
         await assert_served_without_b(rig, records)
 
 
-async def test_a_write_to_a_lone_ledger_is_in_the_saved_mark_before_it_is_acknowledged(tmp_path, monkeypatch):
+async def test_the_operator_s_word_outlasts_a_member_s_taking_a_newer_copy_and_holds_for_two_stores(tmp_path):
+    with running_rig(tmp_path, 5) as rig:
+        await rig.serving()
+        async with nodes_of(rig) as (_, _, writer):
+            rig.kill(0)
+            records = await write_records(writer, "kept", 1)
+        rig.kill(1, 2, 3, 4)
+        for member in 1, 2:  # So the first must found, with a copy of theirs.
+            rig.wrap_etcd(member, '[ "$1" = --version ] && exec echo 3.5.30; exec $ETCD "$@"')
+        rig.start(0, 1, 2)
+        await serve_without(rig.config, ["ledger-3", "ledger-4"])
+        async with rig.caller("coordinator") as coordinator:
+            assert await everything(coordinator) == records
+
+
+@pytest.mark.parametrize("members", [1, 3])
+async def test_a_write_is_in_the_saved_mark_before_it_is_acknowledged(tmp_path, monkeypatch, members):
     for patience in ("_SAVE_EVERY_S", "_DISK_HANGS_AFTER_S"):
         monkeypatch.setattr(f"slicefarm.ledger.marks.{patience}", 3600, raising=False)
-    with running_rig(tmp_path, 1) as rig:
+    with running_rig(tmp_path, members) as rig:
+        await rig.serving()
         async with nodes_of(rig) as (_, a, _):
             await write_records(a, "k", 2)
             assert read_file(tmp_path / "a" / MARK_FILE, dict[str, Mark])["a"].stamp == a.last_call[1]

@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import select
 import shutil
+import socket
 import sys
 from pathlib import Path
 from unittest.mock import Mock
@@ -102,6 +104,30 @@ def test_a_worker_finds_a_leader_that_its_file_lacks(growing):
         farm.kill(worker)
         farm.restart(worker)
     farm.run(random_scan())
+
+
+def test_a_copy_at_other_addresses_calls_no_node_that_had_joined_its_original(growing, tmp_path):
+    farm, joined, copy = growing(stores=2), ["coordinator-7", "store-7"], tmp_path / "copy.toml"
+    original = farm.config
+    for name in joined:
+        farm.start(name)
+    farm.join(*joined)
+    eventually(lambda: all(Path(node.data_dir, "members").exists() for node in original.stores))
+    for name in farm.nodes:
+        farm.kill(name)
+    with Ports() as ports, contextlib.ExitStack() as stack:
+        addresses = [(node.host, node.port) for node in farm.config.nodes if node.name in joined]
+        listeners = [stack.enter_context(socket.create_server(address)) for address in addresses]
+        roles = ("ledgers", "coordinators", "stores")
+        moved = {role: [replace(it, port=ports.claim_any()) for it in getattr(original, role)] for role in roles}
+        copy.write_bytes(msgspec.toml.encode(config := replace(original, **moved)))
+        for node in config.nodes:
+            argv = [sys.executable, "-m", "slicefarm", node.role, "--config", copy, "--name", node.name]
+            farm.nodes[node.name]["argv"] = argv
+            farm.restart(node.name)
+        ready = slicefarm("ready", "--config", copy, "--patience-s", 60)
+        assert not select.select(listeners, [], [], 0)[0]
+        assert not ready.returncode
 
 
 def test_a_ledger_member_moves_and_the_others_find_it_after_a_power_cut_with_their_old_files(growing):

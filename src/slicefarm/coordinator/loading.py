@@ -21,7 +21,7 @@ from slicefarm.coordinator.leadership import Fence
 from slicefarm.coordinator.migration import upgrade
 from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.protocol import RESCUED_KEY
-from slicefarm.model.changes import MEMBERS_KEY, PLACES_KEY, Changes
+from slicefarm.model.changes import MEMBERS_KEY, PLACES_KEY, Changes, Nodes
 from slicefarm.model.errors import Problem
 from slicefarm.model.membership import Membership
 from slicefarm.model.old_formats import (
@@ -92,11 +92,11 @@ class Loader:
             with contextlib.suppress(Problem):  # A takeover reads whatever is lacking.
                 may_wait_s = _NEXT_BEAT_S * self.has_read_ahead
                 listed, headers = await asyncio.gather(
-                    self._ledger.transact(read=[MEMBERS_KEY], may_wait_s=may_wait_s),
+                    self._ledger.transact(read=[MEMBERS_KEY, PLACES_KEY], may_wait_s=may_wait_s),
                     self._ledger.read_prefix(ACTIVE_PREFIX, may_wait_s=may_wait_s),
                 )
                 if members:
-                    members.change(Changes.found_in(listed.values))
+                    members.change(Changes.found_in(listed.values), Nodes.places_in(listed.values).all)
                 active = headers_in(headers)
                 keys = {ScanKeys(header.id).settings for header in active.values()}
                 self._settings = {key: self._settings[key] for key in keys & self._settings.keys()}

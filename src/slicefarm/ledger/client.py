@@ -267,8 +267,8 @@ class Ledger:
                 mark.seen = max(mark.seen, reply.seen)
                 self._note_standing(is_stranger=False)
                 self._served_at = time.monotonic()
-                if len(self._urls) == 1 and (txn.add or txn.delete_prefixes or txn.put.keys() - {LEADER_KEY}):
-                    await self._mark_file.keep(reply.stamp)  # No other disk could show that the ledger has lost it.
+                if txn.add or txn.delete_prefixes or txn.put.keys() - {LEADER_KEY}:
+                    await self._mark_file.keep(reply.stamp)  # Nothing else could show that a revert has lost it.
                 return reply
             if isinstance(reply, Admitted):
                 failure = f"This node's disk is slow to save its {MARK_FILE!r}."

@@ -216,8 +216,9 @@ class Vetter:
             self._complaints.add("Serving no node", refusal)
             raise refusal
         if self._is_unproven(lineage.ancestors, stamps):
-            can_tell = generation.is_cold or witnesses.were_kept(_last(stamps, self._machines), lineage, stamps)
-            awaited = {name for name in missing if can_tell and witnesses.is_witness(name, stamps)}
+            awaited = {name for name in missing if witnesses.is_witness(name, stamps)}
+            if not generation.is_cold and self._may_be_long_dead(awaited - generation.shown, lineage, stamps):
+                awaited.clear()
             started_at = lineage.ancestors[-1].last_stamp
             stores = {name for name in missing if name in self._stores and stamps.get(EXCUSED + name, 0) <= started_at}
             if generation.is_cold and self._config.membership.machines(stores) > 1:
@@ -230,6 +231,12 @@ class Vetter:
                 )
                 self._complaints.add("Serving no node", refusal)
                 raise refusal
+
+    def _may_be_long_dead(self, absent: set[str], lineage: Lineage, stamps: Stamps) -> bool:
+        """0.9.0 excused nobody, and one machine that fell silent before the others must not stop its upgrade."""
+        last_call, machines = _last(stamps, self._machines), {self._machines[name] or name for name in absent}
+        is_one_failure = len(machines) == 1 and _last(stamps, absent) < last_call
+        return is_one_failure and not witnesses.were_kept(last_call, lineage, stamps)
 
     def _blame_stranger(self, missing: list[str]) -> str:
         if strangers := [name for name in missing if name in self._strangers]:

@@ -85,10 +85,5 @@ def note_of_return(name: str, stamps: Stamps) -> str | None:
     return _BACK + name if _is_excused(name, stamps) else None
 
 
-def excuses_between_generations(names: Iterable[str], stamps: Stamps) -> dict[str, int]:
-    """They take no new stamp, which would make the last generation look longer than it was."""
-    return dict.fromkeys((EXCUSED + name for name in names), max(stamps.values(), default=0))
-
-
 def _is_excused(name: str, stamps: Stamps) -> bool:
     return EXCUSED + name in stamps and not is_witness(name, stamps)

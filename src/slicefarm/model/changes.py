@@ -1,7 +1,8 @@
 """The nodes that have joined, moved or left while the cluster ran. The ledger keeps this, and the leader spreads it.
 
 Each node lays it over the lists in its own file. Where the file lists a node, the file is right, unless that very entry
-has been replaced. So a copy of the cluster that is given other addresses does not call the original's nodes.
+has been replaced. A file with none of the cluster's addresses takes over no join at all. So a copy of the cluster that
+is given other addresses does not call the original's nodes.
 A join replaces every other entry that the node is known to have had in any file.
 """
 
@@ -33,6 +34,11 @@ class Nodes(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
             {node.url: relays[node.url] for node in nodes if node.url in relays},
         )
 
+    @classmethod
+    def places_in(cls, values: Mapping[str, bytes]) -> "Nodes":
+        """Every entry that a leader has seen in a file."""
+        return msgspec.msgpack.decode(values[PLACES_KEY], type=cls) if PLACES_KEY in values else cls()
+
     @property
     def all(self) -> list[Node]:
         return [*self.ledgers, *self.coordinators, *self.stores]
@@ -54,6 +60,10 @@ class Changes(msgspec.Struct, frozen=True, dict=True):
     @classmethod
     def found_in(cls, values: Mapping[str, bytes]) -> "Changes":
         return msgspec.msgpack.decode(values[MEMBERS_KEY], type=cls) if MEMBERS_KEY in values else cls()
+
+    def without_joins(self) -> "Changes":
+        left = self.left
+        return Changes(former=Nodes.of([node for node in self.former.all if node.name in left]))
 
     @functools.cached_property
     def digest(self) -> str:

@@ -36,8 +36,10 @@ class Membership(Mapping[str, "StoreNode"]):
         self._ended_copies = ended_copies
         self._watchers: list[Callable[[], object]] = []
 
-    def change(self, changes: "Changes | None") -> None:
-        """None is no news."""
+    def change(self, changes: "Changes | None", among: Collection["Node"] = ()) -> None:
+        """None is no news. Changes that come from a disk were made `among` those nodes, if that is known."""
+        if changes and self.is_elsewhere_than(among):
+            changes = changes.without_joins()
         self.changes = changes or self.changes
         if changes and changes.digest != self.digest:
             (stores, coordinators, ledgers), joined = self._listed, changes.joined
@@ -53,6 +55,11 @@ class Membership(Mapping[str, "StoreNode"]):
         members = Membership(*self._listed, self._ended_copies)
         members.change(changes)
         return members
+
+    def is_elsewhere_than(self, nodes: Collection["Node"]) -> bool:
+        """Whether the file lists no node at any of their addresses, as that of a trial on their disks would."""
+        listed = ((node.host, node.port) for role in self._listed for node in role)
+        return bool(nodes) and {(node.host, node.port) for node in nodes}.isdisjoint(listed)
 
     def has_moved(self, entry: "StoreNode") -> bool:
         """Whether that store has joined elsewhere since. Nobody asks for the copies of one that still runs there."""

@@ -44,7 +44,7 @@ from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.tails import Tails
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.upkeep.balancing import Balancing
-from slicefarm.coordinator.core.upkeep.enrolling import Enrolling
+from slicefarm.coordinator.core.upkeep.enrolling import Enrolling, take_over_members
 from slicefarm.coordinator.core.upkeep.events import Upkeep
 from slicefarm.coordinator.core.upkeep.findings import Findings
 from slicefarm.coordinator.core.upkeep.forgotten import Forgotten
@@ -86,7 +86,7 @@ class Farm:
             return self.unix_s
 
         self.fleet = fleet = Fleet(config, catalog.draining)
-        fleet.members_changed(catalog.changes)
+        take_over_members(catalog, fleet)
         self.logbook = logbook = Logbook(catalog, clock)
         self.audits = audits = Audits()
         self.losses = losses = Losses(catalog, notes)

@@ -17,7 +17,7 @@ import math
 import random
 import secrets
 import time
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import NoReturn
 
@@ -35,7 +35,6 @@ from slicefarm.ledger.etcd.process import Child, Spawner, peer_url
 from slicefarm.ledger.etcd.salvage import salvage
 from slicefarm.ledger.lineage import VOUCHING, Copy, Lineage
 from slicefarm.ledger.protocol import EXCUSED, DiskReport, Reply, Request, Seat, Status, Txn, loss_record
-from slicefarm.ledger.witnesses import excuses_between_generations
 from slicefarm.model.config import ClusterConfig, LedgerNode
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import node_session
@@ -51,6 +50,7 @@ _SALVAGE_AGAIN_S = 5.0
 _ADMISSION_TIMEOUT_S = 5.0
 _BACK_OFF_S = 1.0
 _BRIEF_WAIT_S = 2.0
+_EXCUSE_EVERY_S = 0.25
 _KEEP_ROOM_EVERY_S = _TRY_DISK_EVERY_S = 1.0
 
 
@@ -65,6 +65,8 @@ class Launcher:
         self._seat: Seat | None = None
         self._incarnation: Incarnation | None = None
         self._report: DiskReport | None = None
+        self._excused = set[str]()
+        """The members that the operator has named since this one last served."""
         self._has_served = self._gave_up_joining = False
         self._survey_again_at = self._keep_room_at = 0.0
         self._back_off_until, self._failed_foundings = 0.0, 0
@@ -79,14 +81,12 @@ class Launcher:
         return [*routes, web.post(WITHOUT_PATH, self._excuse)]
 
     async def _excuse(self, request: web.Request) -> web.Response:
-        """That holds until this member next reads its disk."""
         excused, names = await read_message(request, list[str]), [member.name for member in self._members]
         async with node_session(self._config) as session:
             statuses = await Peers(session, self._node.name, self._config.membership.ledgers).statuses()
         if not self._report:
             self.lineage()  # If it serves, it can be waiting only for nodes.
-            for name in self._nodes_beside(excused):
-                await self.apply(Request(caller=EXCUSED + name, floor=0, round=0, txn=Txn()))
+            await self._excuse_nodes_beside(excused)
             return message_response(None)
         disks = {name: it.disk for name, it in statuses.items() if it.disk} | {self._node.name: self._report}
         if obstacle := rules.why_indispensable(names, disks):
@@ -95,15 +95,27 @@ class Launcher:
             raise Problem(409, "conflict", f"The ledger cannot be sure to lose nothing. {obstacle}")
         is_busy = any(not status.disk for name, status in statuses.items() if name not in excused)
         if is_busy or isinstance(rules.plan_founding(names, disks, {}), rules.Found):
-            raise unavailable("The members are starting etcd.")  # Its founder would miss the word, so it is repeated.
-        self._report = msgspec.structs.replace(self._report, excused=sorted({*self._report.excused, *excused}))
+            raise unavailable("The members are starting etcd.")  # They may need no word, or fail for another cause.
+        self._excused.update(excused)
         return message_response(None)
 
-    def _nodes_beside(self, names: list[str]) -> list[str]:
+    async def _excuse_nodes_beside(self, names: Collection[str]) -> None:
         """The operator's word on a member holds for its whole machine."""
         members = self._config.membership
         hosts = {member.host for member in members.ledgers if member.name in names}
-        return [node.name for node in (*members.coordinators, *members.values()) if node.host in hosts]
+        for node in (*members.coordinators, *members.values()):
+            if node.host in hosts:
+                await self.apply(Request(caller=EXCUSED + node.name, floor=0, round=0, txn=Txn()))
+
+    async def _keep_passing_excuses_on(self) -> NoReturn:
+        """To the ledger, once it serves, whichever member has founded it."""
+        while True:
+            await asyncio.sleep(_EXCUSE_EVERY_S)
+            if self._excused:
+                with contextlib.suppress(Problem):
+                    self.lineage()
+                    await self._excuse_nodes_beside(self._excused)
+                    self._excused.clear()
 
     async def backup(self) -> dict[str, bytes]:
         self.lineage()
@@ -158,7 +170,12 @@ class Launcher:
         async with node_session(self._config) as session:
             members = self._config.membership
             peers = Peers(session, self._node.name, members.ledgers)
-            await run_together(keep_up_with(members, follow), self._keep_a_member(peers), self._keep_trying_the_disk())
+            await run_together(
+                keep_up_with(members, follow),
+                self._keep_a_member(peers),
+                self._keep_trying_the_disk(),
+                self._keep_passing_excuses_on(),
+            )
 
     def _own_seat(self, seats: list[Seat]) -> Seat | None:
         """If it has moved, the seat at its former address comes first, to be given up."""
@@ -252,7 +269,7 @@ class Launcher:
     def _publish(self, report: DiskReport) -> DiskReport:
         """The others act on it at once, so it is never without the operator's word."""
         written_off = None if report.obstacle else self._disk.written_off()
-        self._report = msgspec.structs.replace(report, written_off=written_off)
+        self._report = msgspec.structs.replace(report, written_off=written_off, excused=sorted(self._excused))
         return self._report
 
     async def _adopt(self, contents: Contents, expected: DiskReport, own: DiskReport) -> None:
@@ -294,8 +311,6 @@ class Launcher:
         contents = await self._disk.salvaged() if report.rank else Contents()
         if any(disk.written_off is not None for disk in disks.values()):
             contents.records[LOSS] = loss_record()
-        beside = self._nodes_beside([name for disk in disks.values() for name in disk.excused])
-        contents.stamps.update(excuses_between_generations(beside, contents.stamps))
         self._explain("Starting etcd.")
         log.info("Founding an etcd cluster from this disk: %d keys, %s.", len(contents.records), contents.rank)
         await self._start_afresh(contents)

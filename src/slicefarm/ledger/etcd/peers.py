@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from typing import Literal, TypeVar
 
@@ -27,6 +28,8 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _STATUS_TIMEOUT_S = 1.0
+_SILENT_AFTER = 2
+"""Timeouts in a row. Each step of a restart would otherwise wait for a member that is paused."""
 _COPY_TIMEOUT_S = 120.0
 _LEAST_TIMEOUT_S, _MOST_TIMEOUT_S = 0.3, 5.0
 """A change that etcd dropped is never answered, and one that was only slow still takes effect."""
@@ -71,15 +74,17 @@ class Peers:
         self.heard: dict[str, int | None] = {}
         self.heard_at: dict[int | None, float] = {}
         self._outdated: dict[str, str] = {}
+        self._silences, self._probes = Counter[str](), dict[str, asyncio.Task[None]]()
 
     def follow(self, members: list[LedgerNode]) -> None:
         self._urls = {node.name: node.url for node in members if node.name != self.own_name}
 
     async def statuses(self, is_fresh: bool = True) -> dict[str, Status]:
-        """Of those that answer, unless their disks hang."""
+        """Of those that answer, unless their disks hang. One that stays silent is asked on the side."""
         answers, self._outdated = {}, {}
 
         async def ask(name: str, url: str) -> None:
+            began = time.monotonic()
             try:
                 answers[name] = await call(
                     self._session, url + "/status" + "?fresh" * is_fresh, None, Status, _STATUS_TIMEOUT_S
@@ -89,12 +94,17 @@ class Peers:
             except Problem as problem:
                 if problem.code != "unavailable":  # Such as keys that do not match, which would pass for silence.
                     self._complaints.add(f"{name} refuses to give its status", problem)
+            is_silent = name not in answers and time.monotonic() - began > _STATUS_TIMEOUT_S / 2
+            self._silences[name] = self._silences[name] + 1 if is_silent else 0
 
-        await asyncio.gather(*(ask(name, url) for name, url in self._urls.items()))
-        answers = {name: status for name, status in answers.items() if not status.disk_hangs}
-        self.heard = {name: status.seat_id for name, status in answers.items()}
+        for name, url in self._urls.items():
+            if self._silences[name] >= _SILENT_AFTER and (name not in self._probes or self._probes[name].done()):
+                self._probes[name] = asyncio.create_task(ask(name, url))
+        await asyncio.gather(*(ask(*each) for each in self._urls.items() if self._silences[each[0]] < _SILENT_AFTER))
+        sound = {name: status for name, status in answers.items() if not status.disk_hangs}
+        self.heard = {name: status.seat_id for name, status in sound.items()}
         self.heard_at |= dict.fromkeys(self.heard.values(), time.monotonic())
-        return answers
+        return sound
 
     def why_outdated(self) -> str | None:
         return min(self._outdated.values(), default=None)

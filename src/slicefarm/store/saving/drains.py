@@ -10,7 +10,8 @@ from typing import NamedTuple, NoReturn, Protocol
 import msgspec
 
 from slicefarm.ledger.client import Outcome
-from slicefarm.model.changes import MEMBERS_KEY, Changes
+from slicefarm.model.changes import MEMBERS_KEY, PLACES_KEY, Changes, Nodes
+from slicefarm.model.config import Node
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.stores import DRAINS_VALID_S
 from slicefarm.model.records import DRAINING_KEY, SEALED_KEY
@@ -37,7 +38,7 @@ class Drains:
     It then `learns` who has joined or moved too. The leader itself may be among them.
     """
 
-    def __init__(self, transact: _Transact, learns: Callable[[Changes], None] = lambda _: None) -> None:
+    def __init__(self, transact: _Transact, learns: Callable[[Changes, list[Node]], None] = lambda *_: None) -> None:
         self._transact, self._learns = transact, learns
         self._marks = Marks()
         self._asked_s, self._read_s = -math.inf, 0.0
@@ -74,12 +75,12 @@ class Drains:
         """A failure is returned, since nobody may be left to hear of it."""
         asked_s = time.monotonic()
         try:
-            values = (await self._transact(read=[DRAINING_KEY, SEALED_KEY, MEMBERS_KEY])).values
+            values = (await self._transact(read=[DRAINING_KEY, SEALED_KEY, MEMBERS_KEY, PLACES_KEY])).values
         except Problem as problem:
             return problem
         self._read_s = min(time.monotonic() - asked_s, _LONGEST_READ_S)
         if MEMBERS_KEY in values and asked_s > self._asked_s:
-            self._learns(Changes.found_in(values))
+            self._learns(Changes.found_in(values), Nodes.places_in(values).all)
         self.hear(Marks(names_in(values, DRAINING_KEY), names_in(values, SEALED_KEY)), asked_s)
         return None
 

@@ -16,6 +16,14 @@ from slicefarm.model.config import ClusterConfig, Node, mistakes_in
 from slicefarm.model.errors import Problem, invalid, unavailable
 
 
+def take_over_members(catalog: Catalog, fleet: Fleet) -> None:
+    """If the whole cluster has other addresses now, it may be a copy, and those who had joined are its original's."""
+    if catalog.changes.joined.all and fleet.members.is_elsewhere_than(catalog.places.all):
+        catalog.changes = catalog.changes.without_joins()
+        catalog.writes.append(Write({MEMBERS_KEY: msgspec.msgpack.encode(catalog.changes)}))
+    fleet.members_changed(catalog.changes)
+
+
 @dataclass
 class Enrolling:
     _config: ClusterConfig

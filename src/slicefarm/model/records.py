@@ -64,6 +64,8 @@ LOSS_KEY = "loss"
 REBUILT_KEY = "rebuilt"
 """The start of the feed at the last rebuild that lacked nothing. A later loss moves that on."""
 DRAINING_KEY, SEALED_KEY = "draining", "sealed"
+RECENT_DRAINS_KEY = "recent-drains"
+"""The start of the feed, and the nodes whose drain was asked for since that loss."""
 ARCHIVE_KEY = "archive"
 SILENCES_KEY, UNKNOWN_PREFIX = "silences", "unknown/"
 ROSTER_KEY, INCIDENTS_KEY = "roster", "incidents"
@@ -138,6 +140,8 @@ class Header(msgspec.Struct, frozen=True):
     """Scans up to this `number` were admitted without some of its work, so it gives way to them under any leader."""
     joined: tuple[int, bool] | None = None
     """How many projections it had when a sender last joined it, and whether that one seems to have other pixels."""
+    gaps: bytes | None = None
+    """Its missing frames, by `pack_gaps`, once it is compacted. So its status needs no manifest."""
 
     def __post_init__(self) -> None:
         check_format(self.format)

@@ -4,6 +4,7 @@ These handlers read the farm, which may be ahead of the ledger. `node` holds eac
 """
 
 import asyncio
+import contextlib
 import secrets
 import time
 
@@ -28,6 +29,8 @@ from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.coordinator.upkeep.archive_claim import begin_archive
 from slicefarm.coordinator.upkeep.eraser import bury, confirm_deletions
+from slicefarm.coordinator.upkeep.publications import make_lasting
+from slicefarm.blobs.sidecars import pack_sidecar
 from slicefarm.coordinator.upkeep.rebuilder import catch_up, rebuild
 from slicefarm.model.api import Publications, ScanStatus
 from slicefarm.model.errors import Problem, invalid
@@ -37,7 +40,7 @@ from slicefarm.model.old_formats import (
 )
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import ScanSettings, scan_name
-from slicefarm.model.summaries import is_shortened
+from slicefarm.model.summaries import is_shortened, unpack_gaps
 from slicefarm.model.versions import PARTS_OF_SERIES
 from slicefarm.net.server import GROUP, SCAN_PATH, json_response, parse, read_json, requested_scan
 
@@ -160,16 +163,18 @@ async def get_scan(term: Term, request: web.Request) -> web.Response:
     entry = await term.entry(requested_scan(request))
     status = term.farm.statuses.stored(entry.header) if entry and entry.header.ended else None
     whole = entry and status and status.saved_frames == status.frames and not has_stale_summary(entry.header)
-    if status and (whole or status.lost or status.unreachable):
-        return json_response((await term.with_sources(await _in_full(term, status)))[0])  # It needs no store.
+    if entry and status and (whole or status.lost or status.unreachable):
+        return json_response((await term.with_sources(await _in_full(term, status, entry.header.gaps)))[0])
     scan = await scan_of(term, request)
     await term.until(scan.id, lambda: scan.header.ended, wait_s(request))
     return await _status(term, request)
 
 
-async def _in_full(term: Term, stored: ScanStatus) -> ScanStatus:
-    """If the scan's manifest is in reach."""
+async def _in_full(term: Term, stored: ScanStatus, gaps: bytes | None) -> ScanStatus:
+    """It needs no store, but only the manifest has long warnings whole."""
     lacks_frames = stored.state != "complete" and stored.saved_frames < stored.frames and not stored.rerun_of
+    if gaps is not None:
+        stored, lacks_frames = replace(stored, missing_frames=unpack_gaps(gaps)), False
     try:
         async with asyncio.timeout(_MANIFEST_WAIT_S if stored.lost or stored.unreachable else None):
             if not (lacks_frames or is_shortened(stored)):
@@ -192,7 +197,12 @@ async def get_report(term: Term, request: web.Request) -> web.Response:
 
 async def get_publications(term: Term, request: web.Request) -> web.Response:
     scan, after = await volume_of(term, request), count(request, "after", 0)
-    return json_response(Publications(scan.publications[after : after + _PUBLICATIONS_A_PAGE]))
+    if page := scan.publications[after : after + _PUBLICATIONS_A_PAGE]:
+        try:
+            await make_lasting(term, scan, after + len(page))
+        finally:
+            term.farm.catalog.header(scan.queued.name)  # It may have been deleted meanwhile.
+    return json_response(Publications(page))
 
 
 async def cancel_scan(term: Term, request: web.Request) -> web.Response:
@@ -214,7 +224,11 @@ async def delete_scan(term: Term, request: web.Request) -> web.Response:
 
 
 async def archive_scan(term: Term, request: web.Request) -> web.Response:
-    term.farm.upkeep.archiving_requested(await scan_of(term, request))
+    is_news = not (scan := await scan_of(term, request)).header.archive
+    term.farm.upkeep.archiving_requested(scan)
+    if is_news:
+        with contextlib.suppress(Problem):  # Archiving must work on disks that take nothing more.
+            await term.manifests.write_sidecar(scan, pack_sidecar("archiving", None))
     return await _status(term, request)
 
 

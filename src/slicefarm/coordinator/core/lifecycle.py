@@ -52,7 +52,15 @@ class Lifecycle:
     _notes: Notes
     _changed: set[Topic]
 
+    def hold(self, rerun: Series) -> None:
+        rerun.is_held = True
+        for volume in list(rerun.open.values()):
+            self._volumes.close(rerun, volume)
+        self._segments.rest(rerun, 0)
+
     def look_after(self, scan: Queued) -> None:
+        if scan.is_held:
+            return
         now_s, silence_s = self._fleet.now_s, max(self._config.stall_after_s, 3 / scan.declared.fps)
         silence_s *= _BUSY_STORES_FACTOR if self._fleet.meters.stores_are_busy else 1
         if isinstance(scan, Series) and self._look_after_series(scan, silence_s):
@@ -213,7 +221,7 @@ class Lifecycle:
             self._audits.add(source.id)  # Its values may leave the ledger again.
         scan.source, scan.lender = None, None
         self._changed.add(scan.id)
-        if (phase := scan.header.phase) == "complete":
+        if (phase := scan.header.phase) == "complete" and scan.header.tail_from is not None:
             self._tails.ending.add(scan)
         else:
             self._notes.add(f"scan_{phase}", f"Scan {scan.name!r} is {phase}.", scan=scan.name)

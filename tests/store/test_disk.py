@@ -12,8 +12,8 @@ import pytest
 
 from checker.lab.copies import StoredCopy, copies_in
 from slicefarm.blobs import format as blob_format
-from slicefarm.ledger.formats import read_stamp
 from slicefarm.blobs.sidecars import pack_sidecar
+from slicefarm.ledger.formats import read_stamp
 from slicefarm.model.errors import Problem
 from slicefarm.store import _native
 from slicefarm.store.joining.drafts import Draft

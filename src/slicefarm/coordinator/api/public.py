@@ -11,6 +11,7 @@ import time
 from aiohttp import web
 from msgspec.structs import replace
 
+from slicefarm.blobs.sidecars import pack_sidecar
 from slicefarm.coordinator.api.events import get_events
 from slicefarm.coordinator.api.listing import list_scans
 from slicefarm.coordinator.api.looking import outlast_viewers
@@ -30,7 +31,6 @@ from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.coordinator.upkeep.archive_claim import begin_archive
 from slicefarm.coordinator.upkeep.eraser import bury, confirm_deletions
 from slicefarm.coordinator.upkeep.publications import make_lasting
-from slicefarm.blobs.sidecars import pack_sidecar
 from slicefarm.coordinator.upkeep.rebuilder import catch_up, rebuild
 from slicefarm.model.api import Publications, ScanStatus
 from slicefarm.model.errors import Problem, invalid

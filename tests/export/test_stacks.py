@@ -7,6 +7,7 @@ import pytest
 import zarr
 from ome_zarr_models.v05.image import Image as OmeImage
 
+from experiments.stacks import Scans, joined, made
 from slicefarm import Problem
 from slicefarm.export import Stack, export_slices, overlaps
 from slicefarm.model.scan import ScanSettings
@@ -180,3 +181,47 @@ def test_an_overlap_is_compared_beside_a_gap_in_its_middle(client, scanned, tmp_
 def test_a_height_is_corrected_although_that_halves_the_overlap(client, scanned, tmp_path):
     stack = Stack((scanned(15), scanned(48)), offsets=(0, 23))
     assert export_slices(client, stack, tmp_path / "all.npy").request.stack[1].offset[0] == pytest.approx(33, abs=0.2)
+
+
+@pytest.mark.parametrize("given", [7, 15])
+def test_details_beside_the_plain_middle_of_an_overlap_correct_its_height(client, scanned, tmp_path, given):
+    rod = [Spheroid(0, 0, 0, 0.8, 1000, 0.5), grain(15, radius=0.1), grain(35, -0.3, radius=0.1)]
+    scans = scanned(0, sample=rod, photons=20_000), scanned(10, sample=rod, photons=20_000)
+    found = offsets_of(client, Stack(scans, offsets=(0, given)), tmp_path / "all.npy")
+    assert found[scans[1]] == pytest.approx((10, 0, 0), abs=0.3)
+
+
+def noisy(noise, *grains):
+    """Two scans of a rod that lie 20 slices apart, each with its grains as (x, row, half height)."""
+    random, scans = np.random.default_rng(0), Scans()
+    z, y, x = np.ogrid[:44, -1:1:256j, -1:1:256j]
+    for first, own in zip((0, 20), grains, strict=True):
+        inside = sum(np.hypot(np.hypot(x - at, y) / 0.15, (z + first - row) / tall) < 1 for at, row, tall in own)
+        sample = (np.hypot(x, y) < 0.7) + inside
+        scans[first] = (sample + random.normal(0, noise * sample.std(), sample.shape)).astype("f4")
+    return scans
+
+
+def test_noise_of_six_times_the_contrast_does_not_hide_that_two_scans_of_a_stack_differ():
+    one, other = [(0.3, 0, 1e9)], [(-0.3, 0, 1e9)]
+    assert joined(noisy(6, one, one), 20)[0] == 20
+    assert joined(noisy(6, one, other), 20) is None
+
+
+@pytest.mark.parametrize("given", [14, 20, 24])
+def test_nor_does_it_hide_a_wrong_height(given):
+    grains = [(0.3, 23, 3), (-0.4, 27, 2), (0.5, 36, 3), (-0.3, 41, 3)]
+    assert joined(noisy(6, grains, grains), given)[0] == pytest.approx(20, abs=0.5)
+
+
+@pytest.mark.parametrize("seed", [50, 281, 88], ids=["rings in air", "rings in a rod", "a beam that differs by row"])
+def test_what_belongs_to_the_detectors_rows_moves_no_scan(seed):
+    scans, apart, _ = made(seed)
+    assert joined(scans, apart) == (apart, 0, 0)
+
+
+def test_two_unrelated_grains_at_the_far_ends_show_no_direction(client, scanned, tmp_path):
+    rod = [Spheroid(0, 0, 0, 0.8, 1000, 2), grain(2, radius=0.11), grain(63, 0.36, 0.15, radius=0.08)]
+    scans = scanned(0, 50, rod, photons=200_000), scanned(30, 50, rod, photons=200_000)
+    with pytest.raises(Problem, match="--offsets"):
+        export_slices(client, Stack(scans, heights_mm=(0, 0.3)), tmp_path / "no.npy")

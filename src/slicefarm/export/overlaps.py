@@ -15,12 +15,12 @@ import numpy as np
 from slicefarm.blobs.strips import Image
 from slicefarm.model.selection import runs_of
 
-_SIDE, _LEAST_SIDE, _LINES = 256, 32, 64
+SIDE, _LEAST_SIDE, _LINES = 256, 32, 64
 _MATCH = 2.0
 """Times the mean square by which neighbours differ."""
 _CLEARLY = 0.9
 """A given offset yields only to one that leaves less than this share of its mismatch."""
-_NEGLIGIBLE = 1e-4
+NEGLIGIBLE = 1e-4
 """A share of the slices' variance."""
 _NOISY = 0.05
 """Slices are binned further while neighbours differ by more than this share of it."""
@@ -40,7 +40,7 @@ class Match(NamedTuple):
     """Of the slices that were compared."""
 
 
-def reduced(image: Image, side: int = _SIDE) -> Image:
+def reduced(image: Image, side: int = SIDE) -> Image:
     """Means of blocks, smoothed a little."""
     factor = math.ceil(len(image) / side)
     size = len(image) // factor
@@ -58,7 +58,7 @@ def best_offset(upper: Mapping[int, Image], lower: Mapping[int, Image], given: f
     for high, low in itertools.product(upper, lower):
         pairs.setdefault(high - low, []).append(_mismatch(upper[high], lower[low]))
     mismatch = {offset: float(np.mean(some)) for offset, some in pairs.items()}
-    floor = _NEGLIGIBLE * float(np.mean([image.var() for image in upper.values()]))
+    floor = NEGLIGIBLE * float(np.mean([image.var() for image in upper.values()]))
 
     def matches(offset: int) -> bool:
         facing = (image for row, image in lower.items() if row + offset in upper)
@@ -92,18 +92,18 @@ def binned(image: Image, side: int) -> Image:
 def change_alike(upper: Sequence[Image], lower: Sequence[Image], side: int) -> bool:
     """Whether two reduced slices of one scan differ as two of the other do. Rings are left out of that."""
     (top, bottom), (other_top, other_bottom) = ([binned(image, side) for image in some] for some in (upper, lower))
-    if (bottom - top).var() <= _NEGLIGIBLE * top.var():
+    if (bottom - top).var() <= NEGLIGIBLE * top.var():
         return False
-    other = _moved(_without_rings(other_bottom - other_top), _shift(top + bottom, other_top + other_bottom))
-    return _correlation(_without_rings(bottom - top), other) > _beyond_chance(side, least=0.15)
+    other = moved(without_rings(other_bottom - other_top), _shift(top + bottom, other_top + other_bottom))
+    return _correlation(without_rings(bottom - top), other) > _beyond_chance(side, least=0.15)
 
 
 def sideways(upper: Image, lower: Image, quiet: int) -> tuple[float, float]:
     """How far the lower of two whole slices must move to lie clearly better on the upper, as (y, x)."""
-    for side in 8 * _SIDE, quiet:
+    for side in 8 * SIDE, quiet:
         one, other, factor = reduced(upper, side), reduced(lower, side), math.ceil(len(upper) / side)
-        moved, least = _moved(other, shift := _shift(one, other)), _beyond_chance(len(one), least=0.02)
-        still, shifted = max(_correlation(one, other), 0), _correlation(one, moved)
+        aligned, least = moved(other, shift := _shift(one, other)), _beyond_chance(len(one), least=0.02)
+        still, shifted = max(_correlation(one, other), 0), _correlation(one, aligned)
         if shifted - still > least * (1 - still):
             return shift[0] * factor, shift[1] * factor
     return 0.0, 0.0
@@ -148,7 +148,7 @@ def _lowest(mismatch: Mapping[int, float], given: float, floor: float) -> float 
     around = [mismatch[best + step] for step in (-1, 0, 1)]
     if is_as_good and (abs(best - given) > 1 or max(around) * _CLEARLY <= around[1] + floor):
         return given
-    return given if abs((found := best + _vertex(around)) - given) < _UNSURE else found
+    return given if abs((found := best + vertex(around)) - given) < _UNSURE else found
 
 
 def _neighbours_mismatch(*scans: Iterable[Image]) -> float:
@@ -157,17 +157,17 @@ def _neighbours_mismatch(*scans: Iterable[Image]) -> float:
 
 def _mismatch(one: Image, other: Image) -> float:
     """The mean square of their difference, once they lie on each other."""
-    return float(np.average((one - _moved(other, _shift(one, other))) ** 2, None, _circle(len(one))))
+    return float(np.average((one - moved(other, _shift(one, other))) ** 2, None, circle(len(one))))
 
 
-def _moved(image: Image, by: tuple[float, float]) -> Image:
+def moved(image: Image, by: tuple[float, float]) -> Image:
     """A phase moves it without smoothing it."""
     phase = np.exp(-2j * np.pi * (by[0] * np.fft.fftfreq(len(image))[:, None] + by[1] * np.fft.rfftfreq(len(image))))
     return np.asarray(np.fft.irfft2(np.fft.rfft2(image) * phase, image.shape), np.float32)
 
 
 def _correlation(one: Image, other: Image) -> float:
-    (first, shared), (_, second) = np.cov(one.ravel(), other.ravel(), aweights=_circle(len(one)).ravel())
+    (first, shared), (_, second) = np.cov(one.ravel(), other.ravel(), aweights=circle(len(one)).ravel())
     return float(shared / math.sqrt(first * second)) if first * second > 0 else 0.0
 
 
@@ -175,14 +175,15 @@ def _beyond_chance(side: int, least: float) -> float:
     return min(max(_CHANCE / side, least), 0.8)
 
 
-def _without_rings(image: Image) -> Image:
+def without_rings(image: Image, half: np.ndarray | bool = False) -> Image:
+    """The pixels that `half` marks have rings of their own."""
     across = np.arange(len(image)) - (len(image) - 1) / 2
-    _, ring = np.unique(np.round(2 * np.hypot(across, across[:, None])).ravel(), return_inverse=True)
+    _, ring = np.unique((np.round(2 * np.hypot(across, across[:, None])) + half / 2).ravel(), return_inverse=True)
     means = np.bincount(ring, image.ravel()) / np.bincount(ring)
     return np.asarray(image - means[ring].reshape(image.shape), np.float32)
 
 
-def _circle(side: int) -> Image:
+def circle(side: int) -> Image:
     """It fades out towards the edge of what every angle sees."""
     across = (np.arange(side) + 0.5) * 2 / side - 1
     return np.asarray(np.clip((0.95 - np.hypot(across, across[:, None])) * 10, 0, 1), np.float32)
@@ -191,18 +192,16 @@ def _circle(side: int) -> Image:
 def _shift(one: Image, other: Image) -> tuple[float, float]:
     """At the peak of the correlation of their edges, within a twentieth of the side."""
     near = np.arange(-(reach := len(one) // 20 + 1), reach + 1) % len(one)
-    ones, others = (np.fft.rfft2(np.gradient(image) * _circle(len(one))) for image in (one, other))
+    ones, others = (np.fft.rfft2(np.gradient(image) * circle(len(one))) for image in (one, other))
     unlike = -np.fft.irfft2((ones * others.conj()).sum(axis=0), one.shape)[np.ix_(near, near)]
     if (inner := unlike[1:-1, 1:-1]).min() >= unlike[reach, reach]:
         y = x = reach
     else:
         y, x = (int(at) + 1 for at in np.unravel_index(inner.argmin(), inner.shape))
-    return y - reach + _vertex(unlike[y - 1 : y + 2, x].tolist()), x - reach + _vertex(
-        unlike[y, x - 1 : x + 2].tolist()
-    )
+    return y - reach + vertex(unlike[y - 1 : y + 2, x].tolist()), x - reach + vertex(unlike[y, x - 1 : x + 2].tolist())
 
 
-def _vertex(values: Sequence[float]) -> float:
+def vertex(values: Sequence[float]) -> float:
     """Of the parabola through three values. Interpolating blurs, so a small fraction is dropped."""
     bend = values[0] - 2 * values[1] + values[2]
     fraction = min(0.49, max(-0.49, (values[0] - values[2]) / (2 * bend))) if bend > 0 else 0

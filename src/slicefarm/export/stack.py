@@ -5,6 +5,7 @@ A row that had no beam gives a slice of zeros. Such an *unlit* slice is neither 
 """
 
 import asyncio
+import functools
 import itertools
 import math
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
@@ -17,6 +18,7 @@ from slicefarm.blobs.strips import Image
 from slicefarm.client import AsyncClient
 from slicefarm.export import overlaps
 from slicefarm.export.metadata import Layer
+from slicefarm.export.whole_overlap import SIDE, WholeOverlap
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.recipe import Recipe
@@ -91,6 +93,15 @@ class _Step(NamedTuple):
     is_evident: bool = False
 
 
+class _Fit(NamedTuple):
+    offset: float
+    is_evident: bool
+    side: int
+    """At which the slices' noise is slight."""
+    rows: list[int]
+    """Those of the upper scan that were compared."""
+
+
 def depth_of(layers: Sequence[Layer]) -> int:
     return max((math.floor(layer.offset[0]) + layer.slices for layer in layers), default=0)
 
@@ -145,20 +156,53 @@ async def _step(client: AsyncClient, upper: Layer, lower: Layer, lit: Mapping[st
         raise _no_match(f"With {pair}, they lie {given:.1f} slices apart, and do not overlap.")
     if as_given:
         return _Step((given, 0.0, 0.0))
-    high, low = lit[upper.scan], lit[lower.scan]
+    down, is_evident, side, compared = await _fit(client, upper, lower, lit)
+    among = range(round(given) - _REACH - 2, round(given) + _REACH + 3)
+    above = await _reduced(client, upper, range(among.start, among.stop + lower.slices), lit, SIDE)
+    below = await _reduced(client, lower, range(-among.stop, upper.slices - among.start), lit, SIDE)
+    whole = await asyncio.to_thread(WholeOverlap, above, below, down)
+    if better := await asyncio.to_thread(whole.better_than, down, among):
+        if not better.is_sure:
+            where = f"at an offset of about {better.offset:.0f} than of {down:.1f}"
+            raise _no_match(f"With {pair}, their slices match better {where}, but at no one height.")
+        down, is_evident = better.offset, True
+    if await asyncio.to_thread(whole.differs_at, down):
+        raise _no_match(f"With {pair} at an offset of {down:.1f}, they show different things in their overlap.")
+    is_evident = is_evident and not await asyncio.to_thread(whole.has_unshared_details, down)
+    rows, asides = dict.fromkeys([await asyncio.to_thread(whole.clearest_row, down), *compared]), []
+    for row in [row for row in rows if row is not None and row - round(down) in below][: 2 if None in rows else 1]:
+        images = await client.slice(upper.scan, row), await client.slice(lower.scan, row - round(down))
+        asides.append(await asyncio.to_thread(overlaps.sideways, *images, side))
+    # Rings may fit better aside by chance, but not the same way in two slices.
+    aside = asides[0] if asides and math.dist(asides[0], asides[-1]) < math.hypot(*asides[0]) / 2 else (0.0, 0.0)
+    return _Step((down, *aside), is_evident)
+
+
+async def _reduced(
+    client: AsyncClient, layer: Layer, rows: Sequence[int], lit: Mapping[str, range], side: int = overlaps.SIDE
+) -> dict[int, Image]:
+    """Those of these slices that are lit."""
+    there = (row for row in rows if row in lit[layer.scan])
+    images = {k: await asyncio.to_thread(overlaps.reduced, await client.slice(layer.scan, k), side) for k in there}
+    return {row: image for row, image in images.items() if image.any()}
+
+
+async def _fit(client: AsyncClient, upper: Layer, lower: Layer, lit: Mapping[str, range]) -> _Fit:
+    """By a few slices, in fine detail."""
+    given, high, low = lower.offset[0] - upper.offset[0], lit[upper.scan], lit[lower.scan]
     shared = range(max(high.start, low.start + round(given)), min(high.stop, low.stop + round(given)))
     try:
-        return await _step_at(min((shared.start + shared.stop) // 2, high.stop - 1), client, upper, lower, lit)
+        return await _fit_at(min((shared.start + shared.stop) // 2, high.stop - 1), client, upper, lower, lit)
     except Problem as problem:  # The true overlap may begin below the middle of the given one.
         if (
             problem.code != "no_match"
-            or not (step := await _step_at(high.stop - 2, client, upper, lower, lit)).is_evident
+            or not (fit := await _fit_at(high.stop - 2, client, upper, lower, lit)).is_evident
         ):
             raise
-        return step
+        return fit
 
 
-async def _step_at(place: int, client: AsyncClient, upper: Layer, lower: Layer, lit: Mapping[str, range]) -> _Step:
+async def _fit_at(place: int, client: AsyncClient, upper: Layer, lower: Layer, lit: Mapping[str, range]) -> _Fit:
     """By the upper layer's lit slices that are nearest to this row."""
     given, pair = lower.offset[0] - upper.offset[0], f"{lower.scan} below {upper.scan}"
     high, low = lit[upper.scan], lit[lower.scan]
@@ -166,10 +210,7 @@ async def _step_at(place: int, client: AsyncClient, upper: Layer, lower: Layer, 
     def overlap(down: int) -> range:
         return range(max(high.start, low.start + down), min(high.stop, low.stop + down))
 
-    async def reduced(layer: Layer, rows: Sequence[int]) -> dict[int, Image]:
-        there = (row for row in rows if row in lit[layer.scan])
-        images = {row: await asyncio.to_thread(overlaps.reduced, await client.slice(layer.scan, row)) for row in there}
-        return {row: image for row, image in images.items() if image.any()}
+    reduced = functools.partial(_reduced, client, lit=lit)
 
     async def has_evidence(down: int) -> bool:
         """In the slices that were compared, or else further apart."""
@@ -199,11 +240,7 @@ async def _step_at(place: int, client: AsyncClient, upper: Layer, lower: Layer, 
     if evident is None and match.refutes_given:
         where = f"within {_REACH} of an offset of {given:.1f}"
         raise _no_match(f"With {pair}, their slices match nowhere {where}, or at no one height.")
-    down, aside = given if evident is None else evident, (0.0, 0.0)
-    if facing := [row for row in above if row - round(down) in below]:
-        images = await client.slice(upper.scan, facing[0]), await client.slice(lower.scan, facing[0] - round(down))
-        aside = await asyncio.to_thread(overlaps.sideways, *images, match.side)
-    return _Step((down, *aside), evident is not None)
+    return _Fit(given if evident is None else evident, evident is not None, match.side, [*above])
 
 
 def _no_match(detail: str) -> Problem:

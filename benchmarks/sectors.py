@@ -48,16 +48,20 @@ def summed(kind: type[_Sum], settings: ScanSettings, frames: Frames, row: int = 
     return summing
 
 
+def photon_noise(phantom: Phantom, settings: ScanSettings, row: int = 0) -> np.ndarray:
+    bright, own = dataclasses.replace(phantom, photons=_MANY_PHOTONS).frames()["projections"], phantom.frames()
+    quiet = own.copy()
+    quiet["projections"] = ((bright - 100.0) * (phantom.photons / _MANY_PHOTONS) + 100.5).astype(settings.dtype)
+    plain = replace(settings, tolerance=0, remove_rings=False)
+    return np.asarray(summed(RunningSum, plain, own, row).slice(0) - summed(RunningSum, plain, quiet, row).slice(0))
+
+
 def late_error(phantom: Phantom, settings: ScanSettings, frames: Frames, row: int = 0) -> np.ndarray | None:
     """With the rounding, as shares of the photon noise: plain, and binned by 16. None if it takes the exact pass."""
     if not (closed := summed(SectorSum, settings, frames, row).close(0)):
         return None
     error = closed.final.image - summed(RunningSum, replace(settings, tolerance=0), frames, row).slice(0)
-    bright, own = dataclasses.replace(phantom, photons=_MANY_PHOTONS).frames()["projections"], phantom.frames()
-    quiet = own.copy()
-    quiet["projections"] = ((bright - 100.0) * (phantom.photons / _MANY_PHOTONS) + 100.5).astype(settings.dtype)
-    plain = replace(settings, tolerance=0, remove_rings=False)
-    noise = summed(RunningSum, plain, own, row).slice(0) - summed(RunningSum, plain, quiet, row).slice(0)
+    noise = photon_noise(phantom, settings, row)
     return np.array([rms(reduced(error, side)) / rms(reduced(noise, side)) for side in (len(error), len(error) // 16)])
 
 

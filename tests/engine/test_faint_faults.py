@@ -1,8 +1,10 @@
 """Faults whose signs are near the noise are named, and sound scans that resemble them are not."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from experiments.centers.hidden import FAMILIES
 from experiments.checks import order
 from experiments.checks.awkward import porous
 from experiments.checks.mixups import SOUND, Case
@@ -46,5 +48,19 @@ def test_a_scans_only_flat_is_doubted_if_it_is_a_projection(view):
     assert finding.code == "not_transmission" and "show the sample" in finding.detail
 
 
-def test_sound_flats_in_a_beam_that_has_settled_are_not_doubted():
-    assert codes(report(SOUND["a beam that settled"](1002))) == []
+@pytest.mark.parametrize("seed", [1002, 1011, 1046])
+def test_sound_flats_in_a_beam_that_has_settled_are_not_doubted(seed):
+    assert codes(report(SOUND["a beam that settled"](seed))) == []
+
+
+@pytest.mark.parametrize(("seed", "given_px"), [(21, 0), (21, 4), (25, 4), (1, 4)])
+def test_the_middle_of_a_furnace_is_not_advised_as_the_centre_of_a_faint_sample(seed, given_px):
+    found = report(made := FAMILIES["a furnace: faint"](seed).but(given_px=given_px))
+    assert found.center == pytest.approx(made.center, abs=1) or (found.center, codes(found)) == (None, [])
+
+
+@pytest.mark.parametrize("seed", [3, 8, 13])
+def test_the_noisy_wings_of_a_gaussian_beam_are_no_part_of_a_thin_pin(seed):
+    pin = random_scan(seed).but(rows=4, size=0.02, grains=0, counts=3000, lit=lambda x, _: np.exp(-2.5 * x * x))
+    assert codes(report(pin)) == []
+    assert codes(report(pin.but(declared=pin.angles * 0.6))) == ["wrong_angles"]

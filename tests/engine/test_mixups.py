@@ -35,7 +35,7 @@ def test_flats_that_show_a_faint_wide_sample_are_a_finding_until_they_are_skippe
 
 
 def test_flats_in_a_beam_that_has_settled_are_not_refused_nor_is_their_skip_advised_outright():
-    case = SOUND["a beam that settled"](1011)
+    case = SOUND["a beam that settled"](1095)
     assert case.refusal() == ""
     assert all("or the beam changed" in one.detail and "only if" in one.detail for one in report(case).findings)
 

@@ -175,3 +175,16 @@ def test_a_guessed_centre_keeps_its_warning_until_another_is_given(farm, tmp_pat
     succeeds("export", first.name, frames := tmp_path / "frames.h5", "--frames", *cluster)
     assert doubt in slicefarm("reconstruct", frames, "--out", tmp_path / "a.npy").stderr
     assert doubt not in slicefarm("reconstruct", frames, "--out", tmp_path / "b.npy", "--center", 40).stderr
+
+
+@pytest.mark.parametrize("given_px", [4, None])
+def test_a_scan_that_lacks_its_first_dark_and_a_flat_has_a_report(farm, given_px):
+    farm.open(scan := (held := Held(SMALL.but(given_px=given_px))).scan)
+    late = [("darks", 0), ("flats", 3)]
+    farm.send(scan, [slot for slot in scan.slots if slot not in late])
+    eventually(lambda: (found := report(farm, scan.name))["projections"] == 119 and len(found["rows"]) == 4)
+    assert report(farm, scan.name)["center"] == pytest.approx(SMALL.center, abs=0.3)
+    farm.send(scan, late)
+    farm.wait(scan)
+    alone = report_of(check_scan(held.settings, held.read_band), held.settings)
+    assert report(farm, scan.name) == json.loads(msgspec.json.encode(alone))

@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from experiments.checks.scans import Made
 from slicefarm import Client, Problem
 from slicefarm.export import export_slices
 from slicefarm.model.recipe import Rerun, Sweep
@@ -120,3 +121,25 @@ def test_a_rerun_that_ends_two_sweeps_makes_as_many_volumes_as_the_one_before_th
     for number, asked in enumerate([Rerun(volumes=3), sweep, sweep, Rerun(center=8)]):
         counts.append(client.wait(name := client.rerun(name, f"{series.name}-{number}", asked).name, 30).volumes)
     assert counts == [3, 1, 1, 3]
+
+
+def test_a_sweep_of_a_later_volumes_tilt_has_the_centre_and_bytes_of_a_rerun_that_begins_there(farm, client):
+    made = Made(rows=8, columns=96, angles=np.arange(240) * 1.5, shift_px=lambda time: 1.5 * (time > 0.5))
+    series = random_series(240, 8, 96, 120, center=None, angle_start_deg=0, max_projections=240, flats=10, darks=5)
+    series.frames.update(
+        {kind: made.read_band(kind, range(made.settings.count(kind)), range(8)) for kind in series.frames}
+    )
+    begin(farm, series)
+    send(farm, series, range(240))
+    farm.wait(series)
+
+    def rerun(suffix, **asked):
+        client.wait(name := client.rerun(series.name, f"{series.name}-{suffix}", Rerun(**asked)).name, 30)
+        return name
+
+    swept = rerun("swept", first_projection=120, sweep=Sweep(row=4, setting="tilt_deg", values=(0, 0.5)))
+    center, image = client.recipe(swept).search.by_value[1], client.slice(volume_name(swept, 0), 1)
+    assert center == pytest.approx(made.center + 1.5, abs=0.3)
+    later, whole = rerun("later", first_projection=120, tilt_deg=0.5), rerun("whole", tilt_deg=0.5, center=center)
+    assert np.array_equal(client.slice(volume_name(later, 0), 4), image)
+    assert np.array_equal(client.slice(volume_name(whole, 1), 4), image)

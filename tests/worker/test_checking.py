@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from experiments.checks.scans import Made
 from slicefarm.blobs.bands import pack_frame, row_shape
 from slicefarm.coordinator.core.checks import Checks
-from slicefarm.engine.check import check_scan
+from slicefarm.engine.check import check_scan, report_of
 from slicefarm.model.messages.work import Task
 from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.worker.checking import Checker, _with_angles
@@ -112,3 +112,17 @@ async def test_early_answers_go_by_all_projections_that_have_come(checker, is_me
 def test_the_angles_to_come_go_the_way_of_the_measured_ones():
     settings = replace(MADE.settings, measured_angles=True)
     assert _with_angles(settings, {k: 7 - 2.0 * k for k in range(30)}).angles_deg == tuple(7 - MADE.angles)
+
+
+@pytest.mark.parametrize("missing", [[0], [7], [1, 2, 6, 14]], ids=str)
+async def test_a_scan_that_stalls_without_some_darks_or_flats_is_checked_with_the_others(checker, missing):
+    job = Job(Task("id", 0, 8), KnownScan("id", SETTINGS), 64)
+    bands = {position: cut_band(blob, range(8)) for position, blob in enumerate(BLOBS)}
+    late = {position: bands.pop(position) for position in missing}
+    checker.staged(job, bands, now_s=0)
+    assert await checker.early_answers([job], now_s=1) == []
+    early = report_of([check for _, check in await checker.early_answers([job], now_s=10)], SETTINGS)
+    assert (early.projections, early.findings, early.center) == (87, [], pytest.approx(MADE.center, abs=0.2))
+    checker.staged(job, late, now_s=11)
+    answers = [await checker.last_answer(job, row) for row in range(8)]
+    assert list(filter(None, answers)) == check_scan(SETTINGS, MADE.read_band)

@@ -54,19 +54,26 @@ def noise_of(lines: np.ndarray) -> float:
     return math.sqrt(float(np.median(fine * fine)) / 0.455 / 20)
 
 
-def moments_of(lines: np.ndarray, noise: float) -> Moments | None:
-    """None if no sample stands out from the air. `noise` is that of one bin."""
+def moments_of(lines: np.ndarray, noise: float, dimness: np.ndarray | None = None) -> Moments | None:
+    """None if no sample stands out from the air. `noise` is that of a usual bin.
+
+    Where the beam is weak, the variance is `dimness` times as large."""
     bins = lines.shape[1]
     edge, u = max(1, bins // 64), np.arange(bins, dtype=lines.dtype)
     edges = np.stack([lines[:, :edge].mean(axis=1), lines[:, -edge:].mean(axis=1)])
     air = edges.min(axis=0)
     peak = float(np.median(lines.max(axis=1) - air)) - 2 * noise
     least = max(_FAINT_SHARE * peak, _NOISE_SIGMAS * noise * math.sqrt(1 / _SMOOTHING + 1 / edge))
+    limits: np.ndarray | float = least
+    if dimness is not None:
+        of_edges = np.linspace(dimness[:edge].mean(), dimness[-edge:].mean(), bins) / edge
+        limits = np.maximum(least, _NOISE_SIGMAS * noise * np.sqrt(dimness / _SMOOTHING + of_edges))[1:-1]
+        least = float(np.max(limits))
     if least >= _NOISIEST * peak or np.quantile(np.abs(air), 0.05) > peak:
         return None
     ends = np.rint(np.stack([edges[0], (edges[1] - edges[0]) / (bins - 1)], axis=1) * _GRID) / _GRID
     above = lines - ends @ np.stack([np.ones_like(u), u])
-    shadow, margin = np.abs(above[:, :-2] + above[:, 1:-1] + above[:, 2:]) > least * _SMOOTHING, 1 + bins // 64
+    shadow, margin = np.abs(above[:, :-2] + above[:, 1:-1] + above[:, 2:]) > limits * _SMOOTHING, 1 + bins // 64
     first, last = shadow.argmax(axis=1) + 1 - margin, bins - 2 - shadow[:, ::-1].argmax(axis=1) + margin
     contained = (first >= edge) & (last < bins - edge) & (np.ptp(edges, axis=0) < _STEEPEST_AIR * peak)
     inside = ((u >= first[:, None]) & (u <= last[:, None])).astype(np.float32)

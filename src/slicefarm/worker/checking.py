@@ -72,9 +72,14 @@ class _Watch:
     def projections(self) -> int:
         return self._passed_on + len(self._ahead())
 
+    def _lacking(self) -> set[int]:
+        """The darks and opening flats that have not come."""
+        return (set(self._to_come[-len(self._opening) :]) & set(self._opening)) - self._early.keys()
+
     def _ahead(self) -> list[int]:
-        """The projections that wait for an earlier one or for their angles, but have their darks and flats."""
-        if any(at not in self._early for at in set(self._to_come[-len(self._opening) :]) & set(self._opening)):
+        """The projections that wait for an earlier frame or for their angles, but have some darks and flats."""
+        kinds = [{self._kinds[at] for at in some} for some in (self._opening, set(self._opening) - self._lacking())]
+        if kinds[0] != kinds[1]:
             return []
         return [at for at in self._early if self._kinds[at] == "projections" and at != self._last]
 
@@ -83,7 +88,7 @@ class _Watch:
         first, numbers = self._settings.position("projections", 0), self._settings.used("projections")
         ahead = {bisect.bisect_left(numbers, at - first): self._early[at] for at in self._ahead()}
         measured = {at - first: scan.frames[at].angle_deg or 0.0 for at in self._ahead() if not self.sinograms}
-        opening = [(self._kinds[at], self._early[at]) for at in self._opening if measured]
+        opening = [(self._kinds[at], self._early[at]) for at in self._opening if at in self._early]
 
         def made(place: int, sinogram: Sinogram | None) -> Sinogram:
             sinogram = sinogram or Sinogram(_with_angles(self._settings, measured))
@@ -99,6 +104,8 @@ class _Watch:
     def is_due(self, now_s: float) -> bool:
         """Whether enough has come for another early answer. A milestone, such as half a turn, always is."""
         quiet = now_s - self.fed_at_s > _QUIET_S
+        if self._lacking() and not quiet:
+            return False
         enough = 1 if quiet else math.ceil(_LEAST_GROWTH * self._settings.angles)
         return min(count for count in (self.told + enough, *self._milestones) if count > self.told) <= self.projections
 

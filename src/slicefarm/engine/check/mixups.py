@@ -22,6 +22,8 @@ from slicefarm.model.selection import numbers_of, runs_of
 _PARTS, _END_VIEWS = 24, 8
 _LEAST_SHADOW, _SIGMAS, _GROWTH, _LEAST_GHOST = 0.005, 4, 3, 0.05
 _STRETCHES, _BY_CHANCE = 30, 1.7
+_BROAD = 3
+"""A faint shadow stands out from the noise only in the means of so many parts."""
 _PLAINER, _NO_BEAM = 16, 2
 """A view with the sample has so many times the variance of one without. Beyond this p, a part has no beam."""
 _LEAST_SHOWING, _FEW_RUNS, _MOST_RUNS = 0.1, 3, 100
@@ -111,7 +113,8 @@ def _showing_the_sample(flats: np.ndarray, views: np.ndarray, noise: float) -> n
     choices = [(like_first, views[:1]), *itertools.product([like_last], (views[:1], views[-1:]))]
     choices.append((like_first & like_last, views))
     showing = (dim for dim, seen in choices if dim.any() and _has_pattern(flats, dim, bright, seen, noise))
-    return next((dim for dim in showing if _is_like_a_view(flats[dim], views, noise)), none)
+    scales = [(binned(flats, size), binned(views, size), noise / size) for size in (1, _BROAD)]
+    return next((dim for dim in showing if all(_is_like_a_view(own[dim], *rest) for own, *rest in scales)), none)
 
 
 def _is_like_a_view(flats: np.ndarray, views: np.ndarray, noise: float) -> bool:

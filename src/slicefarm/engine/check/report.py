@@ -321,6 +321,8 @@ def _axis(
     if len(turning) > 1 or any(map(_is_known, turning.values())):
         by_mass, by_mirror = (_uncontradicted(some, _line(turning, rows), rows) for some in (by_mass, by_mirror))
         by_mirror = by_mirror if by_mass or by_mirror else turning
+    elif disputed or any(check.has_still_part for check in checks):
+        return None, None, []  # What has drawn one row aside stands in the others too.
     lines = [_line(some, rows) for some in (by_mass, by_mirror) if 3 * len(some) > len(by_mass) + len(by_mirror)]
     if not lines:
         return None, None, []

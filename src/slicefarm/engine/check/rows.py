@@ -111,7 +111,7 @@ def _by_views(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None) 
         )
     if not views.has_sample:
         return replace(plain, blocked=runs)
-    moments = moments_of(lines, noise_of(lines))
+    moments = moments_of(lines, noise_of(lines), sinogram.dimness)
     by_mass = offset = by_mirror = by_turning = None
     still = False
     contained = moments and moments.contained.mean() > 0.9 and moments.contained.sum() >= LEAST_PROJECTIONS

@@ -15,6 +15,7 @@ from slicefarm.model.sectors import late_flats
 
 MOST_BINS = 256
 _MOST_FLATS = 10
+_UNEVEN = 1.5
 _SEEKING_MARKS_DEG = 180, 205, 250
 """One direction is often too few to find the narrow overlap of a half acquisition."""
 
@@ -106,6 +107,15 @@ class Sinogram:
     def flat_lines(self) -> np.ndarray:
         """Enough of them to show how much the beam itself flickers and drifts."""
         return self.all_flat_lines[:: max(1, math.ceil(len(self.all_flat_lines) / _MOST_FLATS))]
+
+    @property
+    def dimness(self) -> np.ndarray | None:
+        """How many times weaker the beam is in each bin than in a usual one. None if it is about even."""
+        gain = self._field.gain[0, self.lit.start : self.lit.stop]
+        if not len(good := np.flatnonzero(np.isfinite(gain))):
+            return None
+        gain = binned(np.interp(np.arange(len(gain)), good, gain[good])[None], self.bin)[0]
+        return gain / usual if gain.max() > _UNEVEN * (usual := float(np.median(gain))) else None
 
     def column(self, bins: float) -> float:
         return self.lit.start + bins * self.bin + (self.bin - 1) / 2

@@ -252,3 +252,27 @@ def test_a_series_that_fails_beside_a_silent_worker_gives_way_and_has_its_verdic
     assert not bad.failed
     fail_row(stage, volume, 3, seconds=20)
     assert "MemoryError" in bad.failed[0]
+
+
+def crash(stage, boot):
+    """Its witness blames no scan."""
+    del stage.workers[boot]
+    stage.farm.worker_reported(worker_report(boot, leaving=True, has_crashed=True, term="over"))
+
+
+def test_a_verdict_does_not_wait_for_a_worker_that_has_crashed():
+    stage = Stage(workers=3)
+    stage.save(scan := stage.accept("g/a", settings(columns=64)))
+    crash(stage, "w2")
+    assert len(fail_row(stage, scan, 3, seconds=10)) == 6 and scan.state == "failed"
+
+
+def test_crashes_that_no_witness_blames_on_a_scan_still_count_against_it():
+    stage = Stage(workers=1)
+    stage.save(scan := stage.accept("g/a", settings(rows=1, columns=64)))
+    for number in range(12):
+        stage.wait(3)
+        crash(stage, next(iter(stage.workers)))
+        stage.workers[f"next{number}"] = {}
+    stage.wait(1)
+    assert scan.state == "failed"

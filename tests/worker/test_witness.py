@@ -16,11 +16,11 @@ def oom_kills():
     (here / "watching").touch()
     return count
 slicefarm.net.memory_limit.oom_kills = oom_kills
-testify = lambda words, scan_id, slices, cause, **_: (here / "said").write_text(f"{scan_id} {cause}")
+testify = lambda words, work, cause, **_: (here / "said").write_text(f"{work and work[0]} {cause}")
 sys.modules["slicefarm.worker.testimony"] = types.SimpleNamespace(testify=testify)
 """
 WORKER = """
-import contextlib, os, pathlib, time
+import contextlib, ctypes, os, pathlib, time
 from slicefarm.worker.witness import Witness
 
 witness = Witness()
@@ -34,6 +34,7 @@ with witness.watching(b""), contextlib.ExitStack() as stack:
     {death}
 """
 CRASH, KILL, OOM = "os.abort()", "os.kill(os.getpid(), 9)", "open('oom', 'w'); os.kill(os.getpid(), 9)"
+NATIVE_EXIT = "ctypes.CDLL(None).exit(1)"  # As OpenBLAS does when it gets no memory.
 
 
 @pytest.mark.parametrize(
@@ -43,12 +44,13 @@ CRASH, KILL, OOM = "os.abort()", "os.kill(os.getpid(), 9)", "open('oom', 'w'); o
         ([("a", 4)], OOM, "a The worker's process was killed for lack of memory."),
         ([("a", 4)], KILL, None),
         ([("a", 4)], "raise SystemExit", None),
-        ([], CRASH, None),
-        ([("a", 4), ("b", 4)], CRASH, None),
+        ([("a", 4)], NATIVE_EXIT, "a The worker's process crashed (a native library gave up)."),
+        ([], CRASH, "None The worker's process crashed (Aborted)."),
+        ([("a", 4), ("b", 4)], CRASH, "None The worker's process crashed (Aborted)."),
         ([("a", 4), None], OOM, None),
     ],
 )
-def test_only_a_death_that_one_scan_caused_is_reported(tmp_path, monkeypatch, works, death, said):
+def test_only_a_death_that_one_scan_caused_is_blamed_on_it(tmp_path, monkeypatch, works, death, said):
     (tmp_path / "sitecustomize.py").write_text(STAND_INS)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     command = [sys.executable, "-c", WORKER.format(works=works, death=death)]

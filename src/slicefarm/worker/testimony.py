@@ -24,12 +24,13 @@ class LastWords(msgspec.Struct, frozen=True):
     """From its start."""
 
 
-def testify(last_words: bytes, scan_id: str, slices: int, cause: str, killed_for_memory: bool) -> None:
-    """It counts against all the scan's rows, so that they need not each kill three workers."""
+def testify(last_words: bytes, suspect: tuple[str, int] | None, cause: str, killed_for_memory: bool) -> None:
+    """It counts against all the suspect's rows, so that they need not each kill three workers."""
     words = msgspec.msgpack.decode(last_words, type=LastWords)
-    failure = Failure(Task(scan_id, 0, slices), cause, words.report.boot, killed_for_memory)
+    tasks = [Task(suspect[0], 0, suspect[1])] if suspect else []
+    failures = [Failure(task, cause, words.report.boot, killed_for_memory) for task in tasks]
     with contextlib.suppress(TimeoutError, Problem):
-        asyncio.run(_send(words, replace(words.report, failures=[failure], leaving=True)))
+        asyncio.run(_send(words, replace(words.report, failures=failures, leaving=True, has_crashed=not suspect)))
 
 
 async def _send(words: LastWords, report: WorkerReport) -> None:

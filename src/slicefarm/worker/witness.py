@@ -1,10 +1,12 @@
 """Telling the leader that a scan's work has killed this worker. To the leader, any death looks like a lost machine.
 
-A small process waits beside the worker. It speaks only if the worker crashed in native code or was killed for memory,
-while it was computing for one scan and no other. A worker that is stopped, killed by somebody or lost blames nobody.
+A small process waits beside the worker. It blames a scan only if the worker crashed in native code or was killed for
+memory, while it was computing for that scan and no other. It also tells of any other crash, so that nobody waits for
+the worker to return. It says nothing of one that is stopped, or killed by somebody.
 """
 
 import contextlib
+import ctypes
 import faulthandler
 import json
 import os
@@ -46,13 +48,14 @@ class Witness:
                 assert child.stdin
                 faulthandler.enable(child.stdin)
                 self._notes = notes
-                try:
-                    yield
-                finally:
-                    with self._lock:
-                        self._notes = None
-                    faulthandler.disable()
-                    child.kill()
+                with _telling_of_native_exit(child.stdin.fileno()):
+                    try:
+                        yield
+                    finally:
+                        with self._lock:
+                            self._notes = None
+                        faulthandler.disable()
+                        child.kill()
 
     @contextlib.contextmanager
     def busy_with(self, work: Work) -> Iterator[None]:
@@ -72,6 +75,20 @@ class Witness:
                 os.pwrite(self._notes, json.dumps(suspect).encode().ljust(_SUSPECT_BYTES), 0)
 
 
+@contextlib.contextmanager
+def _telling_of_native_exit(pipe: int) -> Iterator[None]:
+    """OpenBLAS calls C's `exit` if it gets no memory. That raises no signal, but it flushes C's streams."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    libc.fdopen.restype = ctypes.c_void_p
+    if not (stream := ctypes.c_void_p(libc.fdopen(os.dup(pipe), b"w"))):
+        raise OSError(code := ctypes.get_errno(), os.strerror(code))
+    libc.fputs(b"a native library gave up", stream)
+    try:
+        yield
+    finally:
+        libc.fclose(stream)
+
+
 def _cause_of_death() -> str | None:
     """Waits for it. The worker writes to this pipe only as it crashes."""
     kills = deque([oom_kills()], 1 + _RECENT_S)
@@ -87,10 +104,11 @@ def _main(notes: int) -> None:
     for number in (signal.SIGINT, signal.SIGTERM):  # A service manager ends the rest of a unit whose process has died.
         signal.signal(number, signal.SIG_IGN)
     cause, noted = _cause_of_death(), os.pread(notes, os.fstat(notes).st_size, 0)
-    if cause and (suspect := json.loads(noted[:_SUSPECT_BYTES])):
+    suspect = json.loads(noted[:_SUSPECT_BYTES])
+    if cause and (suspect or cause != NO_MEMORY):
         from slicefarm.worker.testimony import testify  # Until now it needs next to no memory.
 
-        testify(noted[_SUSPECT_BYTES:], suspect[0], suspect[1], cause, killed_for_memory=cause == NO_MEMORY)
+        testify(noted[_SUSPECT_BYTES:], suspect, cause, killed_for_memory=cause == NO_MEMORY)
 
 
 if __name__ == "__main__":

@@ -79,6 +79,8 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     """Those sent since its last report, or all of them for a new leader."""
     leaving: bool = False
     """This is its last report."""
+    has_crashed: bool = False
+    """Its witness says so, and cannot tell which scan caused that."""
     term: str = ""
     cursors: dict[str, Cursor] = {}
     """How much of each scan's frame feed it has heard."""

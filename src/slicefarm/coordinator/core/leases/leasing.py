@@ -119,7 +119,8 @@ class Leasing:
             for scan in self._catalog.leasable.values():
                 scan.failures.worker_returned(report.boot)
         namesakes = () if known else (w for w in fleet.workers.values() if w.report.name == report.name)
-        held = {earlier: list(earlier.leases.values()) for earlier in namesakes}
+        dead = [known] if known and report.has_crashed else namesakes
+        held = {earlier: list(earlier.leases.values()) for earlier in dead}
         worker = fleet.worker_reported(report)
         for earlier in (earlier for earlier in held if earlier.gone):
             self._note_death(earlier, held[earlier])

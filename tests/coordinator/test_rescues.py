@@ -117,3 +117,18 @@ def test_a_rerun_that_is_likely_to_be_summed_twice_must_have_the_time_for_that()
         stage.rerun("g/phase", source, deadline_s=40, **phase)
     stage.farm.lifecycle.scan_cancelled(stage.rerun("g/plain", source, deadline_s=40))
     assert stage.rerun("g/phase", source, deadline_s=48, **phase)
+
+
+def test_a_rescued_scan_passes_none_that_is_sending_as_it_declared():
+    stage = BusyStage(3, gups=0.01)
+    long = stage.stream("g/long", settings(12, 256, 1500, fps=18))
+    steady = stage.stream("i/steady", settings(3, 256, 200, fps=3))
+    small = stage.stream("h/small", settings(6, 256, 100, fps=3, deadline_s=10))
+    stage.run(30)
+    stage.begin_sums_again(long)
+    while small.rescue == math.inf:
+        stage.run(0.1)
+        assert not small.header.ended
+    assert steady.unsaved and steady.rescue <= small.rescue < long.rescue
+    stage.run(100)
+    assert stage.tails_s["h/small"] < 10

@@ -50,7 +50,7 @@ def test_a_series_whose_flats_come_last_as_declared_has_not_overrun(stage):
     send(stage, cold, 180, fps=15)
     stage.save(cold, ["flats/0"])
     stage.wait(0.5)
-    assert cold.open and cold.overran_s < cold.arrival.began_s
+    assert cold.open and max(cold.overran_s, cold.freed_s) < cold.arrival.began_s
 
 
 def followed(stage):
@@ -124,3 +124,17 @@ def test_a_new_leader_knows_whether_a_series_lost_time_since_a_scan_was_accepted
     stage.fail_over()
     stage.wait(2)
     assert stage.farm.catalog.open[slow.id].has_overrun == overruns
+
+
+def test_a_series_whose_flat_came_late_has_overrun_only_until_it_has_caught_up(stage):
+    held = stage.accept("g/held", series(600, 12, 256, fps=15, window=90, deadline_s=12))
+    send(stage, held, 120, fps=15)
+    stage.accept("h/other", settings(12, 256, 20, fps=0.1))
+    stage.save(held, ["flats/0"])
+    send(stage, held, 15, fps=15)
+    assert held.has_overrun
+    for row in range(12):
+        stage.result("w0", held.open[0], row)
+    stage.settle()
+    send(stage, held, 15, fps=15)
+    assert not held.has_overrun and not held.header.overran_after

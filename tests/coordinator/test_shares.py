@@ -110,3 +110,43 @@ def test_a_group_whose_stalled_scans_resume_beyond_its_share_keeps_no_other_out(
     for group in "cde":
         stage.accept(f"{group}/a", tiny)
     assert refusal(stage, "f/a", tiny)["resource"] == "scans"
+
+
+def resumed_beyond_their_places(monkeypatch, groups):
+    """Two of g's scans stall, these groups take the places, and the two get frames again."""
+    monkeypatch.setattr("slicefarm.coordinator.core.admitting.admission.MAX_ACTIVE_SCANS", 4)
+    stage, tiny = Stage(), settings(1, 16, 180, fps=1)
+    paused = [stage.accept(f"g/paused{number}", tiny) for number in range(2)]
+    stage.wait(16)
+    others = [stage.accept(f"{group}/{number}", tiny) for number, group in enumerate(groups)]
+    for scan in paused:
+        stage.save(scan, ["flats/0"])
+    stage.wait(1)
+    return stage, paused, others
+
+
+def worked_on(stage):
+    return {task.scan_id for worker in stage.workers for task in stage.tasks(worker)}
+
+
+@pytest.mark.parametrize("groups", ["ggh", "gggg", "hhij"])
+def test_a_resumed_scan_runs_only_once_it_has_a_place_and_gets_that_before_a_new_scan(monkeypatch, groups):
+    stage, paused, others = resumed_beyond_their_places(monkeypatch, groups)
+    stage.save(paused[0])
+    stage.wait(1)
+    assert worked_on(stage) == {scan.id for scan in others} and not paused[0].unsaved
+    assert all(stage.farm.statuses.of(scan).waiting_for_workers for scan in paused)
+    stage.finish(others.pop(0))
+    assert refusal(stage, "g/new", settings(1, 16, 180, fps=1))
+    for scan in paused:
+        stage.wait(1)
+        assert worked_on(stage) == {each.id for each in (*others, scan)}
+        stage.finish(scan)
+
+
+def test_a_new_leader_knows_which_resumed_scans_await_a_place(monkeypatch):
+    stage, _, others = resumed_beyond_their_places(monkeypatch, "ggh")
+    stage.settle()
+    stage.fail_over()
+    stage.wait(2)
+    assert worked_on(stage) == {scan.id for scan in others}

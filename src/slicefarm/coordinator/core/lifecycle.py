@@ -84,7 +84,7 @@ class Lifecycle:
             series.has_resumed, series.overran_s = True, self._fleet.now_s
         was_cold, series.was_cold = series.was_cold, series.is_cold
         if was_cold and not (series.is_cold or owner.last_flats_are_due):  # No forecast had its backlog at this time.
-            series.overran_s = self._fleet.now_s
+            series.freed_s = self._fleet.now_s
         if source:
             saved = series.declared.windowing.within(source.saved_projections).count
             had, series.volumes_saved = series.volumes_saved, min(saved, course.volumes.limit)

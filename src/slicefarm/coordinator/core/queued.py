@@ -59,6 +59,10 @@ class Queued(Stored):
         """The ids of later scans that go before its surplus, since it outruns its rate."""
         self.overran_s, self.has_overrun = -math.inf, False
         """When it last began sums again or lost time, and whether a later scan was admitted before it did so."""
+        self.overran_for_good_after = header.overran_after
+        """Its header's `overran_after`, but for what catching up would undo. An earlier leader's reason is unknown."""
+        self.freed_s = -math.inf
+        """When a late flat or dark set free a backlog of its volumes, until it has caught up."""
         self.rescue = math.inf
         """Scans with a lower one go first, whatever their places in the queue."""
         self.frame_packing, self.slice_packing = Packing(), Packing()

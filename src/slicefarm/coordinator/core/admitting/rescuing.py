@@ -2,7 +2,8 @@
 
 Every scan was admitted to be in time behind those before it. If it no longer would be, something has taken more than
 it was admitted for. The scan is then *rescued*: once its deadline is near, it goes first, with all that are due before
-it. It passes any scan that is known to have overrun, and others only if they can spare the time.
+it. It passes any scan that is known to have overrun, and others only if they can spare the time. Those that are still
+sending move up with it, unless some scan would then be late.
 """
 
 import math
@@ -54,16 +55,21 @@ class Rescuing:
 
     def _rescue(self, queue: list[Queued], before: Container[Queued]) -> None:
         waited_s, overrun = {scan: self._waited_s(scan) for scan in queue}, _overrun(queue)
-        by_need = sorted(queue, key=lambda it: (it in overrun, _left_s(it) + it.declared.deadline_s - waited_s[it]))
+        needs = {it: (it in overrun, _left_s(it) + it.declared.deadline_s - waited_s[it]) for it in queue}
+        by_need = sorted(queue, key=needs.__getitem__)
         workers = [it.report for it in self._fleet.workers_in_use() if it.report.runs(queue[0].header.engine)]
         if by_need == queue or not workers:
             return
         outlook = Outlook(self._fleet, self._config, workers, queue, luck=None)
-        queued, needed = (dict(zip(order, outlook.forecasts(order)[1:], strict=True)) for order in (queue, by_need))
+        orders = queue, by_need, _with_senders_in_place(needs)
+        queued, needed, kinder = (dict(zip(order, outlook.forecasts(order)[1:], strict=True)) for order in orders)
         behind_parts_s = _behind_parts_s(queued)
 
         def is_late(scan: Queued, tail_s: float) -> bool:
             return waited_s[scan] + tail_s > USABLE * scan.declared.deadline_s
+
+        if not any(is_late(it, tail_s) for it, tail_s in _behind_parts_s(kinder).items() if it not in overrun):
+            by_need, needed = list(kinder), kinder
 
         def needs_rescue(scan: Queued) -> bool:
             deadline_s = scan.declared.deadline_s
@@ -92,6 +98,16 @@ class Rescuing:
         return max([so_far_s, *waits_s]) - scan.arrival.is_ahead * scan.arrival.gained_s
 
 
+def _with_senders_in_place(needs: Mapping[Queued, tuple[bool, float]]) -> list[Queued]:
+    """In the order of their needs, but one that is sending and has not overrun stays before all later ones."""
+    kept, greatest = dict(needs), (True, math.inf)
+    for scan, (has_overrun, due_s) in reversed(list(needs.items())):
+        greatest = min(greatest, (has_overrun, due_s))
+        if scan.unsaved and scan.arrival.flowing and not has_overrun:
+            kept[scan] = greatest
+    return sorted(needs, key=kept.__getitem__)
+
+
 def _left_s(scan: Queued) -> float:
     """Until its last frame, or that of its next volume."""
     if not isinstance(scan, Series):
@@ -102,14 +118,26 @@ def _left_s(scan: Queued) -> float:
 
 
 def record_overruns(queue: list[Queued], catalog: Catalog) -> None:
-    """In the headers. A series that a missing flat holds up counts already, since that may come while nobody leads."""
+    """In the headers. A series that a missing flat holds up counts already, since that may come while nobody leads.
+
+    Once it has caught up, it is as was forecast.
+    """
     for place, scan in enumerate(queue):
         is_held_up = isinstance(scan, Series) and scan.is_cold and not scan.paced_by.declared.flats_last
-        at_s = max(scan.overran_s, scan.arrival.outran_s)
-        if is_held_up or at_s > -math.inf:
-            unaware = [later for later in queue[place + 1 :] if is_held_up or later.arrival.began_s < at_s]
-            if (number := max((later.header.number for later in unaware), default=0)) > scan.header.overran_after:
-                catalog.change_header(scan, overran_after=number)
+        if isinstance(scan, Series) and scan.volumes_due * scan.declared.windowing.stride < DELAY_S * scan.declared.fps:
+            scan.freed_s = -math.inf
+        lasting = _last_unaware(queue, place, max(scan.overran_s, scan.arrival.outran_s))
+        scan.overran_for_good_after = max(scan.overran_for_good_after, lasting)
+        number = max(scan.overran_for_good_after, _last_unaware(queue, place, math.inf if is_held_up else scan.freed_s))
+        is_behind = is_held_up or scan.freed_s > -math.inf
+        if (number := max(number, scan.header.overran_after * is_behind)) != scan.header.overran_after:
+            catalog.change_header(scan, overran_after=number)
+
+
+def _last_unaware(queue: list[Queued], place: int, at_s: float) -> int:
+    """The number of the latest scan behind this place that was admitted by then."""
+    later = queue[place + 1 :] if at_s > -math.inf else []
+    return max((it.header.number for it in later if it.arrival.began_s < at_s or at_s == math.inf), default=0)
 
 
 def _overrun(queue: list[Queued]) -> set[Queued]:

@@ -1,5 +1,7 @@
 """One group cannot take all the capacity or disk from the others."""
 
+import pytest
+
 from slicefarm.model.errors import Problem
 from tests.coordinator.stage import Stage, kestrel, settings
 from tests.coordinator.test_admission import refusal

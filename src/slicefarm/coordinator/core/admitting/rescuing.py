@@ -55,6 +55,8 @@ class Rescuing:
 
     def _rescue(self, queue: list[Queued], before: Container[Queued]) -> None:
         waited_s, overrun = {scan: self._waited_s(scan) for scan in queue}, _overrun(queue)
+        for scan in queue:
+            scan.has_overrun = scan in overrun
         needs = {it: (it in overrun, _left_s(it) + it.declared.deadline_s - waited_s[it]) for it in queue}
         by_need = sorted(queue, key=needs.__getitem__)
         workers = [it.report for it in self._fleet.workers_in_use() if it.report.runs(queue[0].header.engine)]
@@ -85,7 +87,7 @@ class Rescuing:
             ranks[scan] = rank = place if scan in rescued else rank
         least = 0.0
         for scan in queue:
-            scan.rescue, scan.has_overrun, tail_s = max(least, ranks[scan]), scan in overrun, needed[scan].tail_s
+            scan.rescue, tail_s = max(least, ranks[scan]), needed[scan].tail_s
             if scan not in overrun and is_late(scan, tail_s) and tail_s > queued[scan].tail_s + DELAY_S:
                 least = scan.rescue  # So no later one passes it.
         self._rescued.update(scan for scan in rescued if scan.rescue < math.inf)

@@ -171,13 +171,15 @@ class _Race:
             pacing.repeated.update(self._covered().intersection(itertools.chain(*late)))
         for worker, lease in self._held:  # A verdict that nobody has acted on is made again.
             is_stuck = lease.progress.failing_s > IN_VAIN_S and not held_up
-            is_stuck |= worker.is_silent and self._left_s < LEASE_S  # To await its leases' end would add to the tail.
+            if self._left_s < LEASE_S:  # To await its leases' end would add to the tail.
+                is_stuck |= worker.is_silent and now_s - worker.due_s > self._forbearance_s
             lease.late = is_stuck or worker.late or (lease.late and not pacing.repeated.isdisjoint(lease.rows))
         before, pacing.doubted_s = pacing.doubted_s, {}
         pacing.shunned_s = {boot: until_s for boot, until_s in pacing.shunned_s.items() if until_s > now_s}
         for worker, lease, is_far_slower in () if scan.blocked else self._late_leases(fastest, held_up):
             boot = worker.report.boot
-            if now_s - pacing.doubted_s.setdefault(boot, before.get(boot, now_s)) >= self._doubting_s(worker):
+            doubted_s = now_s - pacing.doubted_s.setdefault(boot, before.get(boot, now_s))
+            if doubted_s >= max(self._doubting_s(worker), self._forbearance_s):
                 lease.late, pacing.shunned_s[boot] = True, max(pacing.shunned_s.get(boot, 0), now_s + IN_VAIN_S)
                 worker.late_for_s = max(worker.late_for_s, 2 * IN_VAIN_S * is_far_slower)
         for boot in (w.report.boot for w, e in self._held if e.late and not pacing.repeated.isdisjoint(e.rows)):
@@ -255,6 +257,16 @@ class _Race:
                 waiting_rows = rows
                 leases.remove(lease)
                 yield worker, lease, best.outruns(at_best, _SLOWER)
+
+    @functools.cached_property
+    def _forbearance_s(self) -> float:
+        """A pause this short means little to a volume that has long been in a backlog, and whose deadline is far."""
+        scan, series = self._scan, self._scan.queued
+        if not scan.placing or scan.unsaved:
+            return 0
+        whole_s = min(scan.silent_since_s, max(series.silent_since_s, series.paced_by.silent_since_s))
+        waited_s = self._fleet.now_s - whole_s
+        return min(IN_VAIN_S, (1 - _SOONER) * min(waited_s, USABLE * scan.settings.deadline_s - waited_s))
 
     def _doubting_s(self, worker: Worker) -> float:
         """For how long it must seem late. Waiting costs nothing while others fill the link, or the end is far off."""

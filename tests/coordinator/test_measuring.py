@@ -411,3 +411,16 @@ def test_admission_counts_on_no_more_records_than_a_slow_ledger_has_taken(write_
     assert beamlines_accepted(stage) == (10 if is_limit else at_first)
     stage.wait(150)
     assert beamlines_accepted(stage) == at_first
+
+
+@pytest.mark.parametrize("crowd", [8, 48, 1000])
+def test_no_crowd_gets_over_sixty_reads_a_second_from_stores_that_keep_a_scan_waiting(crowd):
+    stage = Stage(workers=8, store_speed=1)
+    scan = stage.accept("g/a", settings(rows=8, columns=64, angles=600, fps=30))
+    for _ in range(80):
+        stage.save(scan, list(scan.unsaved)[:2])
+        stores_work(stage, 0.1, frames=7, cpu_s=0.15, runnable_s=0.45, reads=40)
+    readers = stage.farm.fleet.meters.readers
+    for _ in range(crowd):
+        readers.pausing += not readers.is_crowded
+    assert readers.pausing == min(crowd, 48) and readers.pausing / 60 <= readers.pause_s < 1

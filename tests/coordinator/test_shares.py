@@ -5,6 +5,7 @@ import pytest
 from slicefarm.model.errors import Problem
 from tests.coordinator.stage import Stage, kestrel, settings
 from tests.coordinator.test_admission import refusal
+from tests.coordinator.test_series_admission import save, series
 
 PATIENT = settings(rows=64, angles=3000, fps=1000, deadline_s=86_400)  # 16 s of computing on one worker
 
@@ -152,3 +153,17 @@ def test_a_new_leader_knows_which_resumed_scans_await_a_place(monkeypatch):
     stage.fail_over()
     stage.wait(2)
     assert worked_on(stage) == {scan.id for scan in others}
+
+
+def test_a_resumed_series_gets_its_volumes_once_it_has_a_place(monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.core.admitting.admission.MAX_ACTIVE_SCANS", 1)
+    stage = Stage()
+    paused = stage.accept("g/paused", series(10, 8, 16, fps=32, window=16))
+    stage.wait(16)
+    other = stage.accept("g/next", settings(1, 16, 180, fps=1))
+    save(stage, paused, 20)
+    stage.wait(1)
+    assert paused.open and worked_on(stage) == {other.id}
+    stage.finish(other)
+    stage.wait(1)
+    assert paused.open[0].id in worked_on(stage)

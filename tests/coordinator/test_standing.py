@@ -1,5 +1,7 @@
 """How a series' volumes get their workers."""
 
+import pytest
+
 from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.model.messages.stores import SavedFrames
 from slicefarm.model.messages.workers import Usage
@@ -116,3 +118,13 @@ def test_a_worker_that_returns_other_volumes_is_not_late_with_those_that_wait():
                     stage.result(name, volume, row)
         stage.wait(0.1)
     assert scan.final_slices and not stage.farm.counters["backup_leases"]
+
+
+@pytest.mark.parametrize(("deadline_s", "pause_s", "is_repeated"), [(600, 1.8, False), (600, 3, True), (25, 1.8, True)])
+def test_a_short_pause_repeats_nothing_of_a_long_backlog_that_has_time(deadline_s, pause_s, is_repeated):
+    stage = Stage(workers=3)
+    save(stage, stage.accept("g/a", series(10, 512, 16, fps=32, window=16, deadline_s=deadline_s)), 320)
+    stage.wait(20)
+    del stage.workers["w0"]
+    stage.wait(pause_s)
+    assert all(lease.late for lease in stage.farm.fleet.workers["w0"].leases.values()) == is_repeated

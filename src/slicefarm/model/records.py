@@ -136,6 +136,8 @@ class Header(msgspec.Struct, frozen=True):
     """Set for a re-run of a series with measured angles, whose segments must have room for those."""
     overran_after: int = 0
     """Scans up to this `number` were admitted without some of its work, so it gives way to them under any leader."""
+    awaits_place: bool = False
+    """It has resumed while its group or the cluster ran all the scans that it may. It takes frames, but no worker."""
     joined: tuple[int, bool] | None = None
     """How many projections it had when a sender last joined it, and whether that one seems to have other pixels."""
 

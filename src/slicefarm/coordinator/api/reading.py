@@ -34,6 +34,7 @@ RESTS_ON = web.ResponseKey[tuple[str, list[int]]]("rests_on")
 """A scan's id, and the published rows that an answer gives. Those never change, so nothing else has to be settled."""
 
 _TURN_WITHIN_S = 1.0
+_SHORT_OF_CPU = "The stores are short of CPU, and are saving frames. Ask again."
 _Side = Annotated[int, msgspec.Meta(ge=1)]
 
 
@@ -41,12 +42,18 @@ def in_turn(handler: TermHandler) -> TermHandler:
     """Turns go by lot. In a queue, each would go to the reader who is about to give up."""
 
     async def handle(term: Term, request: web.Request) -> web.Response:
-        until_s = time.monotonic() + _TURN_WITHIN_S
-        if pause_s := term.farm.fleet.meters.readers.pause_s:
-            await asyncio.sleep(pause_s)
+        until_s, readers = time.monotonic() + _TURN_WITHIN_S, term.farm.fleet.meters.readers
+        if pause_s := readers.pause_s:
+            readers.pausing += (is_let_in := not readers.is_crowded)
+            try:
+                await asyncio.sleep(pause_s)
+            finally:
+                readers.pausing -= is_let_in
+            if not is_let_in:
+                raise unavailable(_SHORT_OF_CPU)
         while not term.farm.fleet.meters.take_reading_turn():
             if time.monotonic() > until_s:
-                raise unavailable("The stores are short of CPU, and are saving frames. Ask again.")
+                raise unavailable(_SHORT_OF_CPU)
             await asyncio.sleep(random.uniform(0, _TURN_WITHIN_S / 4))
         return await handler(term, request)
 

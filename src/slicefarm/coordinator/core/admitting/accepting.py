@@ -103,6 +103,7 @@ class Accepting:
             self._leasing.grant()
 
     def reorder(self) -> None:
+        self._give_places()
         if not any(scan.needs_a_place for scan in self._catalog.active()):
             return
         queue = self._staffing.moving_scans()
@@ -110,9 +111,25 @@ class Accepting:
             text = f"Scan {moved[0].name!r} moves up, since a detector has stalled or outruns its rate."
             self._notes.add("scan_overtaken", text, scan=moved[0].name)
 
+    def _give_places(self) -> None:
+        """Stalled scans resume unasked. Those beyond the limits on running scans get the next places that come free."""
+        active = self._catalog.active()
+        if not (resumed := [it for it in active if it.header.awaits_place or (it.has_resumed and not it.origin)]):
+            return
+        running, groups = list(set(self._staffing.moving_scans()).difference(resumed)), self._catalog.stored_bytes()
+        for scan in sorted(resumed, key=lambda scan: scan.header.awaits_place):
+            if has_a_place := self._admission.has_a_place(scan, running, groups.keys()):
+                running.append(scan)
+            if has_a_place == scan.header.awaits_place:
+                self._catalog.change_header(scan, awaits_place=not has_a_place)
+                for each in scan.open.values() if isinstance(scan, Series) else [scan]:
+                    self._leasing.revoke(each)
+            scan.has_resumed = has_a_place
+
     def _admit(self, scan: Queued, dry_run: bool = False) -> Place:
         if not self._staffing.admitting:
             raise unavailable("This coordinator has just taken over.")
+        self._give_places()
         stored_bytes, unix_s = self._catalog.stored_bytes(), scan.header.accepted_at or 0
         stalled = self._catalog.indexes.count("stalled", scan.group)
         reserved = reserved_in(self._catalog)

@@ -4,8 +4,7 @@ Once several groups use the cluster, a scan must also leave room for the others:
 """
 
 import math
-from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 
 from slicefarm.blobs.format import HUGE_BYTES
 from slicefarm.coordinator.core.admitting.advice import Advice, advice_for, remedies
@@ -85,6 +84,11 @@ class Admission:
                 del refused[next(iter(refused))]
             raise problem from None
 
+    def has_a_place(self, resumed: Queued, running: list[Queued], groups: Set[str]) -> bool:
+        """By the limits on the number of scans. `groups` are those that have any."""
+        rivals, most = _rivals(resumed, running), self._places_a_group if groups - {resumed.group} else math.inf
+        return len(rivals) < MAX_ACTIVE_SCANS and sum(other.group == resumed.group for other in rivals) < most
+
     def expected_tail_s(self, scan: Queued, place: Place) -> float | None:
         with self._notes.surviving("forecasting"):
             if outlook := self._outlook(scan, place.ahead, "lost_now"):
@@ -141,7 +145,7 @@ class Admission:
     ) -> Place:
         if not (workers := self._workers(scan)):
             raise _refusal("compute", "No worker is running, or all are being drained.", (1, 0, "workers"))
-        if (running := self._places_taken(scan, queue)) >= MAX_ACTIVE_SCANS:
+        if (running := len(_rivals(scan, queue))) >= MAX_ACTIVE_SCANS:
             raise _refusal("scans", f"{running} scans are running already.", (running + 1, MAX_ACTIVE_SCANS, "scans"))
         spare_bytes = self._check_room(scan, reserved)
         with self._notes.surviving("forecasting"):
@@ -160,11 +164,6 @@ class Admission:
     @property
     def _places_a_group(self) -> int:
         return max(1, int(self._config.group_share * MAX_ACTIVE_SCANS))
-
-    def _places_taken(self, scan: Queued, queue: list[Queued]) -> int:
-        """Stalled scans resume unasked. What another group then runs beyond its share keeps no live scan out."""
-        counts = Counter(other.group for other in _rivals(scan, queue))
-        return sum(n if scan.origin or it == scan.group else min(n, self._places_a_group) for it, n in counts.items())
 
     def _advice(self, scan: Queued, queue: list[Queued], reserved: Reserved) -> Advice | None:
         def fits(settings: ScanSettings) -> bool:

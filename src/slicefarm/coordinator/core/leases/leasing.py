@@ -144,7 +144,7 @@ class Leasing:
 
     def grant(self) -> None:
         active = [scan for scan in self._catalog.active() if scan.id not in self._catalog.unsettled_reruns]
-        active = [scan for scan in (*active, *self._volumes_to_watch()) if not self._staffing.may_have_ended(scan)]
+        active = [scan for scan in (*active, *self._volumes_to_watch()) if not self._staffing.is_held_back(scan)]
         for scan in (scan for scan in active if not scan.failures.verdict):
             with self._containing(scan):
                 pacer = scan.paced_by
@@ -196,7 +196,7 @@ class Leasing:
         """It has no leases yet."""
         volume.dealt_s = self._fleet.now_s
         volume.arrival.observe(self._fleet.now_s, len(volume.unsaved), volume.saved_projections)
-        if self._is_passed(volume) or self._staffing.may_have_ended(volume):
+        if self._is_passed(volume) or self._staffing.is_held_back(volume):
             return  # It gets only what a round of scheduling leaves.
         for worker, task in deal(volume, self._fleet, self._catalog.leasable):
             worker.leases[task], volume.leased_as_cold = Lease(Progress(task), worker.report), volume.is_cold

@@ -8,6 +8,7 @@ from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.queued import Queued
+from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.segments import outer_id
 
 GRACE_S = 0.8
@@ -26,6 +27,10 @@ class Staffing:
     def may_have_ended(self, scan: Queued) -> bool:
         """It is from before a restore of the ledger, and gets no leases until it is cleared."""
         return self._catalog.indexes.may_lack_records(scan.header) and outer_id(scan.id) not in self._cleared
+
+    def is_held_back(self, scan: Queued) -> bool:
+        """It gets no leases for now."""
+        return self.may_have_ended(scan) or (scan.queued if isinstance(scan, Scan) else scan).header.awaits_place
 
     def scan_cleared(self, scan: Queued) -> None:
         self._cleared.add(scan.id)
@@ -52,7 +57,7 @@ class Staffing:
         sound = [scan for scan in self._catalog.active() if not (scan.blocked or scan.failures.verdict)]
         too_large = self.too_large(sound)
         return [
-            scan for scan in sound if not (self.lacks_workers(scan) or self.may_have_ended(scan) or scan in too_large)
+            scan for scan in sound if not (self.lacks_workers(scan) or self.is_held_back(scan) or scan in too_large)
         ]
 
     def lacks_workers(self, scan: Queued) -> bool:
@@ -66,6 +71,8 @@ class Staffing:
         """A draining worker still finishes the rows that it holds."""
         if self.may_have_ended(scan):
             return "It may have ended before the ledger was restored. Waiting for `slicefarm rebuild`."
+        if scan.header.awaits_place:
+            return "Waiting for another scan to end: this one had stalled, and its place was taken meanwhile."
         workers, draining = self._fleet.healthy_workers(), self._fleet.draining
         if not (able := [worker for worker in workers if worker.report.runs(scan.header.engine)]):
             other = f"No worker runs this scan's engine, {scan.header.engine}. Start one, or re-run the scan."

@@ -1,7 +1,7 @@
 """Readers who hold up a scan, on stores that have the CPU for that scan but not for both.
 
 A sender with few connections leaves such stores idle between its frames, so they seem neither busy nor starved.
-Its detector may also just be slow. So readers are slowed, and none is refused.
+Its detector may also just be slow. So readers are slowed, and only those beyond a crowd are refused.
 """
 
 from slicefarm.coordinator.core.measuring.flows import Flows
@@ -10,19 +10,29 @@ _READ_S, _READERS_SHARE = 0.002, 1 / 9
 """Of the stores' CPU time: about what a read takes, and what all of them may."""
 _PAUSE_S, _LASTING_S = 0.25, 30.0
 """The pauses take away their own reason, so they must outlast it."""
+_LEAST_PER_S, _LONGEST_PAUSE_S = 32.0, 0.8
+"""More readers pause for longer, but not until they would give up."""
+_CROWD_S = 1.5
+"""A crowd is as many readers as may be served in this time."""
 
 
 class ReadersPace:
     def __init__(self) -> None:
         self.a_scan_slips, self._left_s = False, 0.0
+        self.pausing, self._per_s = 0, _LEAST_PER_S
 
     @property
     def pause_s(self) -> float:
         """Before each read."""
-        return _PAUSE_S if self._left_s > 0 else 0
+        return min(max(_PAUSE_S, self.pausing / self._per_s), _LONGEST_PAUSE_S) if self._left_s > 0 else 0
+
+    @property
+    def is_crowded(self) -> bool:
+        return self.pausing >= _CROWD_S * self._per_s
 
     def observe(self, elapsed_s: float, flow: Flows, troubled: bool) -> None:
         """`flow` is that of all the stores. While they are `troubled`, readers are not to blame."""
+        self._per_s = max(_LEAST_PER_S, _READERS_SHARE * flow["cpu_s"] / _READ_S)
         mostly_wait = flow["runnable_s"] > 2 * flow["cpu_s"]
         if self.a_scan_slips and mostly_wait and flow["reads"] * _READ_S > _READERS_SHARE * flow["cpu_s"]:
             self._left_s = _LASTING_S

@@ -107,13 +107,6 @@ def test_a_fast_series_on_four_shared_cores_keeps_up_at_the_least_stride_that_is
 
 
 @by_chance
-def test_a_crowd_of_readers_delays_no_sender_with_one_connection(start_farm):
-    lag_s = lag_beside_readers_s(start_farm, readers=48)
-    with the_bug():
-        assert lag_s < 2
-
-
-@by_chance
 def test_twenty_workers_on_two_cores_repeat_few_rows_of_a_series(shared):
     cores = os.sched_getaffinity(0)
     os.sched_setaffinity(0, sorted(cores)[:2])
@@ -130,3 +123,25 @@ def test_stores_with_far_less_than_a_core_take_three_scans_of_eight_seconds_and_
     broken = broken_promises(tmp_path, "overload", "--scarce", "stores", program=("-c", unpaced))
     with the_bug():
         assert not broken & {"deadline_met", "earlier_scans_undelayed", "everything_finishes"}
+
+
+_CROWDED = """
+import dataclasses, os
+import checker.overload as it
+os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:4])
+it.WORKERS, it.OVERLOAD, plain = 6, 4 * it.OVERLOAD, it.overload_layout
+it.overload_layout = lambda gups: dataclasses.replace(plain(gups), etcd=True)
+import checker.__main__
+"""
+
+
+@by_chance
+@pytest.mark.parametrize("clusters", [1, 3])
+def test_a_fourfold_rush_onto_fourteen_nodes_on_four_cores_is_refused_quickly_and_delays_nobody(tmp_path, clusters):
+    def rush(number):
+        return broken_promises(tmp_path / str(number), "overload", program=("-c", _CROWDED))
+
+    with ThreadPoolExecutor(clusters) as pool:
+        broken = set().union(*pool.map(rush, range(clusters)))
+    with the_bug():
+        assert not broken & {"quick_refusal", "earlier_scans_undelayed", "deadline_met"}

@@ -120,11 +120,16 @@ def test_a_worker_that_returns_other_volumes_is_not_late_with_those_that_wait():
     assert scan.final_slices and not stage.farm.counters["backup_leases"]
 
 
-@pytest.mark.parametrize(("deadline_s", "pause_s", "is_repeated"), [(600, 1.8, False), (600, 3, True), (25, 1.8, True)])
-def test_a_short_pause_repeats_nothing_of_a_long_backlog_that_has_time(deadline_s, pause_s, is_repeated):
+@pytest.mark.parametrize(("others", "calm_s", "is_late"), [(2, 0, False), (2, 60, True), (1, 0, True)])
+def test_a_pause_repeats_no_volume_where_most_workers_have_lately_paused_too(others, calm_s, is_late):
     stage = Stage(workers=3)
-    save(stage, stage.accept("g/a", series(10, 512, 16, fps=32, window=16, deadline_s=deadline_s)), 320)
-    stage.wait(20)
+    for name in ["w1", "w2"][:others]:
+        del stage.workers[name]
+        stage.wait(2)
+        stage.workers[name] = {}
+    stage.wait(0.2 + calm_s)
+    save(stage, stage.accept("g/a", series(10, 512, 16, fps=32, window=16)), 320)
+    stage.wait(0.2)
     del stage.workers["w0"]
-    stage.wait(pause_s)
-    assert all(lease.late for lease in stage.farm.fleet.workers["w0"].leases.values()) == is_repeated
+    stage.wait(1.8)
+    assert {lease.late for lease in stage.farm.fleet.workers["w0"].leases.values()} == {is_late}

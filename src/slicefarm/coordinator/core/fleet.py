@@ -38,6 +38,7 @@ _BUSY_REPORTS_PER_S, _IDLE_REPORTS_PER_S = 400, 100
 _LONGEST_HOLD_S, _LONGEST_IDLE_HOLD_S = 1.0, 1.2
 """In a crowd, reports are held for longer, but well inside a lease. News ends a hold at once."""
 _CROWDING_S, _FEW_BYTES, _LEAST_CROWDING = 0.8, 4e6, 1.1
+_PAUSES_FADE_S = 15.0
 _GATHERING_S = 1.5
 """A live scan's newest frames wait about so long to be heard of, and to fill a chunk."""
 
@@ -107,6 +108,8 @@ class Worker:
     """When its next report should come, and whether that is overdue. It then gets rows only if no other can."""
     lost_s: float = 0
     """When it is given up on, unless it reports."""
+    paused_s: float = 0
+    """The most by which its reports were lately overdue."""
     is_starved: bool = False
     """Its cores mostly waited for frames between its last two reports."""
     revoked: set[Task] = field(default_factory=set)
@@ -196,6 +199,7 @@ class Fleet:
         self.crowding: dict[str, float] = {}
         """As in `WorkerOrders`."""
         self.hold_s = self._idle_hold_s = HEARTBEAT_S
+        self.usual_pause_s = 0.0
         self.windows: dict[str, Windows] = {}
         """By the scan's id."""
         self.own_windows: dict[tuple[str, str], Windows] = {}
@@ -245,6 +249,8 @@ class Fleet:
         self.meters.worker_reported(worker.report, report)
         worker.is_starved = 2 * (report.usage.starved_s - worker.report.usage.starved_s) > self.now_s - worker.heard_s
         worker.report, worker.heard_s = report, self.now_s
+        if self.now_s <= worker.lost_s:
+            worker.paused_s = max(worker.paused_s, self.now_s - worker.due_s)
         worker.due_s, worker.is_silent = self.now_s + self.hold_of(worker), False
         worker.lost_s = self.now_s + LEASE_S
         return worker
@@ -271,6 +277,8 @@ class Fleet:
         usual_s = min(self.now_s, statistics.median_high([w.due_s for w in self.healthy_workers()] or [math.inf]))
         for worker in self.workers.values():
             worker.is_silent = usual_s > worker.due_s + LATENCY_S
+            worker.paused_s *= math.exp(-elapsed_s / _PAUSES_FADE_S)
+        self.usual_pause_s = statistics.median_low([worker.paused_s for worker in self.healthy_workers()] or [0])
         self.stores_down = [name for name, store in self.stores.items() if self.now_s - store.heard_s > STORE_DOWN_S]
         self._judge_crowding(elapsed_s)
         busy = sum([1 if worker.leases else 1 / 8 for worker in self.workers.values()])  # Each tick looks at them all.

@@ -37,6 +37,8 @@ _CROWDED = 4
 """Times as much patience. Busy stores, and one that has just stopped, make some wait longer than others."""
 _CHUNK_ANGLES = 16
 """A fetch shows no progress until about so many have come."""
+_USUAL_PAUSES = 8
+"""On crowded cores all workers pause in turn. A verdict repeats all of one's volumes, so it waits for so many pauses."""
 _TRYING_OTHERS = 0.25
 """Of the deadline. After so long, workers that have not been tried may be quick although all the others are slow."""
 
@@ -115,6 +117,7 @@ class _Race:
                 self._own.setdefault(worker, []).append(lease)
         self._left_s, self._usual, self._rates = scan.arrival.left_s, [1.0, 1.0], fleet.transfer_rates()
         self._patience_s = _TRYING_OTHERS * min(scan.settings.deadline_s, USUAL_DEADLINE_S)
+        self._forbearance_s = min(_USUAL_PAUSES * fleet.usual_pause_s, IN_VAIN_S, self._patience_s) * bool(scan.placing)
 
     def observe(
         self, elapsed_s: float, used_s: dict[tuple[Worker, int], float], moving: Container[tuple[Worker, int]]
@@ -257,16 +260,6 @@ class _Race:
                 waiting_rows = rows
                 leases.remove(lease)
                 yield worker, lease, best.outruns(at_best, _SLOWER)
-
-    @functools.cached_property
-    def _forbearance_s(self) -> float:
-        """A pause this short means little to a volume that has long been in a backlog, and whose deadline is far."""
-        scan, series = self._scan, self._scan.queued
-        if not scan.placing or scan.unsaved:
-            return 0
-        whole_s = min(scan.silent_since_s, max(series.silent_since_s, series.paced_by.silent_since_s))
-        waited_s = self._fleet.now_s - whole_s
-        return min(IN_VAIN_S, (1 - _SOONER) * min(waited_s, USABLE * scan.settings.deadline_s - waited_s))
 
     def _doubting_s(self, worker: Worker) -> float:
         """For how long it must seem late. Waiting costs nothing while others fill the link, or the end is far off."""

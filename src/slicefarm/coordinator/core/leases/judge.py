@@ -38,7 +38,7 @@ _CROWDED = 4
 _CHUNK_ANGLES = 16
 """A fetch shows no progress until about so many have come."""
 _USUAL_PAUSES = 8
-"""On crowded cores all workers pause in turn. A verdict repeats all of one's volumes, so it waits for so many pauses."""
+"""On crowded cores all workers pause in turn. A verdict repeats all of one's volumes, so it outwaits so many pauses."""
 _TRYING_OTHERS = 0.25
 """Of the deadline. After so long, workers that have not been tried may be quick although all the others are slow."""
 

@@ -88,7 +88,7 @@ class Witness:
 
 def test_it_is_valid_and_has_exactly_the_public_routes(document):
     openapi_spec_validator.validate(document, cls=openapi_spec_validator.OpenAPIV31SpecValidator)
-    routes = [*token_routes(*[Mock()] * 4), *Ingest.routes(Mock()), *ReaderService.routes(Mock())]
+    routes = [*token_routes(*[Mock()] * 5), *Ingest.routes(Mock()), *ReaderService.routes(Mock())]
     routes += [*Looking.routes(Mock()), ViewService.routes(Mock())[0]]
     served = [(route.method, route.path) for route in routes] + [(method, path) for method, path, _ in public.ROUTES]
     served += [("GET", "/metrics"), ("GET", "/v1/openapi.json")]

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import random
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -15,6 +16,7 @@ import requests
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
+from slicefarm.access.tokens import UNBOUND
 from slicefarm.blobs.protocol import ALSO_AT_HEADER
 from slicefarm.blobs.strips import npy_header
 from slicefarm.client.endpoints import Endpoints
@@ -69,6 +71,39 @@ def test_the_operators_links_in_redirects_and_from_0_9_0_can_be_revoked_by_their
         succeeds("revoke", scan.name.partition("/")[0], *leaked, "--cluster", farm.file)
         assert {answer(url).status_code for url in leaked} == {401}
     assert {answer(url).status_code for url in (other, sent_to("/slices/0"), sent_to("/region"))} == {200}
+
+
+def test_all_the_operators_unlisted_links_can_be_revoked_without_their_urls(start_farm):
+    def sent_to(path):
+        return farm.ask("GET", scan_path(scan.name) + path, allow_redirects=False).headers["Location"]
+
+    (farm := start_farm(workers=1)).run(scan := random_scan())
+    key, kept = Credentials(load_config(farm.file.with_name("config.toml")).secret).links, link(farm, scan.name)
+    old = f"{farm.endpoints[0]}{Shared.from_text(kept.split('/')[-3], 0).path('volumes', key)}/volume.zarr"
+    for more in [f"{old}/.zattrs", f"{old}/0/0/0/0"], []:
+        succeeds("revoke", "any", sent_to("/region"), "--cluster", farm.file)
+        leaked = [sent_to("/slices/0"), sent_to("/region"), *more]
+        assert {answer(url).status_code for url in leaked} == {200}
+        (listed,) = (
+            it for it in farm.get("/v1/tokens").json()["tokens"] if it["group"] == UNBOUND and not it["revoked_at"]
+        )
+        succeeds("revoke", UNBOUND, listed["id"] if more else "--all", "--cluster", farm.file)
+        assert {answer(url).status_code for url in leaked} == {401}
+    assert answer(f"{kept}/0/0/0/0").ok
+    farm.check(scan)
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_no_reader_of_a_chunk_is_sent_to_a_store_that_has_just_failed(start_farm, fault):
+    (farm := start_farm(stores=2)).run(scan := random_scan())
+    first = answer(chunk := f"{link(farm, scan.name)}/0/0/0/0")
+    (home,) = (it for it in load_config(farm.file.with_name("config.toml")).stores if f"{it.url}/" in first.url)
+    (store := psutil.Process(farm.nodes[home.name]["pid"])).send_signal(fault)
+    try:
+        assert f"{home.url}/" not in requests.get(chunk, allow_redirects=False, timeout=60).headers["Location"]
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            store.resume()
 
 
 def test_an_overview_hands_out_no_link_that_was_revoked(farm):

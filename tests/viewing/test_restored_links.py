@@ -22,10 +22,13 @@ def test_a_restore_neither_ends_a_link_of_the_operators_nor_revives_one(tmp_path
         leaked, kept = link(farm, scan.name), link(farm, scan.name)
         backup_has_them and back_up()
         succeeds("revoke", "g", leaked, "--cluster", farm.file)
+        unlisted = farm.ask("GET", "/v1/scans/g/rod/slices/0", allow_redirects=False).headers["Location"]
+        succeeds("revoke", "unbound-links", "--all", "--cluster", farm.file)
     lose_ledger(folder, tmp_path / "backup")
     with running(folder, 1) as farm:
         succeeds("rebuild", "--cluster", farm.file)
         assert [answer(f"{url}/0/0/0/0").status_code for url in (leaked, kept)] == [401, 200]
+        assert answer(unlisted).status_code == 401
         succeeds("revoke", "g", kept, "--cluster", farm.file)
         assert answer(f"{kept}/0/0/0/0").status_code == 401
 

@@ -43,7 +43,7 @@ async def serving_clients(
         register = await stack.enter_async_context(contextlib.aclosing(Register(ledger)))
         credentials = config.credentials
         guard = Guard(keys, register, unsealed, handshake, credentials[0] if config.previous_secret else None)
-        routes += token_routes(credentials, register, ledger, note_revoked)
+        routes += token_routes(credentials, register, ledger, note_revoked, handshake)
         stack.callback(asyncio.create_task(publish_missing(ledger, credentials)).cancel)
         async with serving(node, keys, routes, max_body_bytes, guard, meter.measure, inner, handshake):
             yield

@@ -21,7 +21,17 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from slicefarm.access.register import Register
-from slicefarm.access.tokens import LINK_SALT, Holder, Scope, seal, unbound_link, unseal
+from slicefarm.access.tokens import (
+    LINK_SALT,
+    UNBOUND,
+    Holder,
+    Scope,
+    ends_with,
+    link_in_edition,
+    seal,
+    unbound_link,
+    unseal,
+)
 from slicefarm.model.credentials import Credentials, Keys, LinkKey, fingerprint
 from slicefarm.model.errors import Problem
 from slicefarm.model.looking import signed_text
@@ -62,7 +72,7 @@ class Guard:
     async def __call__(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         caller = await self._identify(request)
         if not caller.holder and (signature := request.match_info.get("signature")):
-            request[RECHECK] = lambda: self._require_unrevoked(unbound_link(signature))  # Each handler calls it.
+            request[RECHECK] = lambda: self._require_unrevoked(signature)  # Each handler calls it.
         return await self.admit(caller, request, handler)
 
     async def admit(self, caller: Caller, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -77,6 +87,8 @@ class Guard:
         async def bind(url: str) -> str:
             if not holder:
                 await self._register.read_ended_links()
+                if signature := request.match_info.get("signature"):  # No ended link is traded for a new one.
+                    await self._require_unrevoked(signature)
             return self._bound(url, key, holder)
 
         request[BIND] = bind
@@ -128,7 +140,7 @@ class Guard:
     def _by_signature(self, link: str, signature: str) -> Caller:
         for name, key in self._links.items():
             if (holder := unseal(key, signature, f"link {link}")) or matches(signature, key.sign(link)):
-                return Caller(holder, name)
+                return Caller(None if holder and (holder.group, holder.salt) == (UNBOUND, LINK_SALT) else holder, name)
         raise unauthorized()
 
     async def _by_token(self, token: str) -> Caller:
@@ -152,14 +164,16 @@ class Guard:
 
     def _stand_in(self, key: LinkKey, link: str) -> Holder | None:
         """The operator gets the same link for a picture each time, until that is revoked."""
-        first = holder = unbound_link(key.sign(link))
-        while holder.key in self._register.ended_links:
-            holder = unbound_link(key.sign(holder.id))
-        return None if holder == first else holder
+        signature, edition, ended = key.sign(link), self._register.edition, self._register.ended_links
+        if not edition and unbound_link(signature).key not in ended:
+            return None
+        while (holder := link_in_edition(edition, signature)).key in ended:
+            signature = key.sign(signature)
+        return holder
 
-    async def _require_unrevoked(self, link: Holder) -> None:
+    async def _require_unrevoked(self, signature: str) -> None:
         await self._register.read_ended_links()
-        if link.key in self._register.ended_links:
+        if any(each.key in self._register.ended_links for each in ends_with(signature)):
             raise unauthorized("This link was revoked. Ask the operator for another.")
 
     async def _require_in_force(self, holder: Holder) -> None:

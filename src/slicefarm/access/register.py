@@ -9,6 +9,7 @@ The operator's links outlast that, even without a record, since the stores remem
 """
 
 import asyncio
+import itertools
 import math
 import time
 from dataclasses import dataclass
@@ -16,7 +17,18 @@ from dataclasses import dataclass
 import msgspec
 from msgspec.structs import asdict, replace
 
-from slicefarm.access.tokens import LINK_ID, LINK_SALT, TOKENS_PREFIX, TRUST_S, UNBOUND, Holder, Scope, TokenRecord
+from slicefarm.access.tokens import (
+    LINK_ID,
+    LINK_SALT,
+    TOKENS_PREFIX,
+    TRUST_S,
+    UNBOUND,
+    Holder,
+    Scope,
+    TokenRecord,
+    edition_of_links,
+    is_edition,
+)
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import LOSS_KEY
@@ -50,6 +62,11 @@ class Register:
         """Only of tokens that the cluster made, so strangers cannot fill it."""
         self.ended_links = set[str]()
         """The keys of the `UNBOUND` links that were revoked, at the last reading."""
+
+    @property
+    def edition(self) -> int:
+        """That of new `UNBOUND` links, at the last reading."""
+        return next(number for number in itertools.count() if edition_of_links(number).key not in self.ended_links)
 
     async def read_ended_links(self) -> None:
         """Unless the last reading can still be trusted."""
@@ -122,11 +139,18 @@ class Register:
     async def _read(self, holder: Holder) -> tuple[TokenRecord, Holder] | tuple[None, None]:
         found = (await self._ledger.transact(read=[holder.key, LOSS_KEY])).values
         if not (value := found.get(holder.key)) and holder.salt == LINK_SALT:
-            return TokenRecord(holder.group, holder.id, "A link of the operator's", time.time(), None, "read"), holder
+            return record_of_link(holder), holder
         return (_decode(value, found.get(LOSS_KEY, b"")), holder_in(value)) if value else (None, None)
 
     async def _loss(self) -> bytes:
         return (await self._ledger.transact(read=[LOSS_KEY])).values.get(LOSS_KEY, b"")
+
+
+def record_of_link(holder: Holder) -> TokenRecord:
+    """For one that the ledger has none of."""
+    if is_edition(holder):
+        return TokenRecord(holder.group, holder.id, "The operator's links in redirects or from 0.9.0", 0, None, "read")
+    return TokenRecord(holder.group, holder.id, "A link of the operator's", time.time(), None, "read")
 
 
 def holder_in(value: bytes) -> Holder:

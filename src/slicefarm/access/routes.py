@@ -1,5 +1,6 @@
 """Issuing, listing and revoking tokens. They go straight to the ledger, so a standby answers as well as the leader."""
 
+import itertools
 import logging
 import secrets
 from collections.abc import Awaitable, Callable
@@ -8,12 +9,25 @@ import msgspec
 from aiohttp import web
 
 from slicefarm.access.proofs import publish
-from slicefarm.access.register import Register
-from slicefarm.access.tokens import LINK_ID, Holder, IssuedToken, TokenId, TokenList, TokenRequest, seal
+from slicefarm.access.register import Register, record_of_link
+from slicefarm.access.tokens import (
+    LINK_ID,
+    UNBOUND,
+    Holder,
+    IssuedToken,
+    TokenId,
+    TokenList,
+    TokenRequest,
+    edition_of_links,
+    is_edition,
+    seal,
+)
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import scan_name
+from slicefarm.model.versions import EDITIONS_OF_LINKS
+from slicefarm.net.handshake import Handshake
 from slicefarm.net.server import BODY, GROUP, bearer_token, json_response, matches, parse, read_json, unauthorized
 
 log = logging.getLogger(__name__)
@@ -25,7 +39,7 @@ NoteRevoked = Callable[[Holder], Awaitable[None]]
 
 
 def token_routes(
-    credentials: list[Credentials], register: Register, ledger: Ledger, note_revoked: NoteRevoked
+    credentials: list[Credentials], register: Register, ledger: Ledger, note_revoked: NoteRevoked, handshake: Handshake
 ) -> list[web.RouteDef]:
     async def put_token(request: web.Request) -> web.Response:
         secret = _callers_secret(request, credentials)
@@ -45,6 +59,10 @@ def token_routes(
 
     async def delete_token(request: web.Request) -> web.Response:
         holder = _requested_holder(request)
+        if is_edition(holder) and handshake.version < EDITIONS_OF_LINKS:
+            raise Problem(
+                409, "conflict", "Nodes of 0.9.0 would go on accepting these links. Run `slicefarm finalize` first."
+            )
         record = await register.revoke(holder)
         _log_change("revoked", holder)
         if LINK_ID.fullmatch(holder.id):
@@ -53,7 +71,12 @@ def token_routes(
 
     async def get_tokens(request: web.Request) -> web.Response:
         group = _requested_group(request) if "group" in request.match_info else None
-        return json_response(TokenList(await register.records(group)))
+        records = await register.records(group)
+        if group in (None, UNBOUND):
+            ended = {each.id for each in records if each.group == UNBOUND}
+            editions = map(edition_of_links, itertools.count())
+            records.append(record_of_link(next(each for each in editions if each.id not in ended)))
+        return json_response(TokenList(records))
 
     async def get_whoami(request: web.Request) -> web.Response:
         return json_response({"group": request[GROUP]})

@@ -102,6 +102,26 @@ def unbound_link(signature: str) -> Holder:
     return Holder(UNBOUND, f"link-{signature[:16]}", LINK_SALT)
 
 
+def edition_of_links(number: int) -> Holder:
+    """Revoking it ends all the `UNBOUND` links that were made since the one before it was revoked."""
+    return link_in_edition(number, "0" * _SIGNATURE_DIGITS)
+
+
+def is_edition(holder: Holder) -> bool:
+    return holder.group == UNBOUND and bool(re.fullmatch("link-[0-9a-f]{4}0{12}", holder.id))
+
+
+def link_in_edition(number: int, signature: str) -> Holder:
+    return unbound_link(f"{number:04x}{signature}")
+
+
+def ends_with(signature: str) -> tuple[Holder, Holder]:
+    """An `UNBOUND` link itself, and its edition. A plain signature is of the first."""
+    if holder := named_in(signature):
+        return holder, edition_of_links(int(holder.id.removeprefix("link-")[:4], 16))
+    return unbound_link(signature), edition_of_links(0)
+
+
 def link_in(url: str, group: str) -> Holder | None:
     """None unless it claims to be a link of the operator's, and may be to a scan of that group."""
     if found := _UNBOUND_LINK.search(url):

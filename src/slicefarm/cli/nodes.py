@@ -23,7 +23,7 @@ from slicefarm.local.plan import LocalPlan, stores_for, workers_for
 from slicefarm.model.config import ClusterConfig, Placement, WorkerSettings, load_config, node_named
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.roles import Role
-from slicefarm.net.event_loop import keep_collecting_garbage, keep_trimming, run_loop
+from slicefarm.net.event_loop import keep_collecting_garbage, keep_trimming, map_large_buffers, run_loop
 from slicefarm.net.keys import for_role
 
 log = logging.getLogger(__name__)
@@ -110,6 +110,7 @@ def ready(
 
 def coordinator(config: ConfigFile, name: NodeName) -> None:
     """Run a coordinator, which admits scans, leases work and publishes slices."""
+    map_large_buffers()
     cluster = _prepare(config, name, "coordinator")
     from slicefarm.coordinator.node import run_coordinator
 
@@ -133,6 +134,7 @@ def store(config: ConfigFile, name: NodeName) -> None:
 
 def ledger(config: ConfigFile, name: NodeName) -> None:
     """Run the SQLite ledger, or one member of an etcd ledger."""
+    map_large_buffers()
     cluster = _prepare(config, name, "ledger")
     from slicefarm.ledger.node import run_ledger
 

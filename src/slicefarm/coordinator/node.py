@@ -96,7 +96,7 @@ class _Coordinator:
     def routes(self) -> list[web.RouteDef]:
         return [
             *(web.route(method, path, self._public(handler)) for method, path, handler in public.ROUTES),
-            *looking.Looking(self._config, self._public(looking.give_guide)).routes(),
+            *looking.Looking(self._config, self._session, self._public(looking.give_guide)).routes(),
             web.get(RPC_PATH, self._serve_node),
             web.get(STANDBY_PATH + RPC_PATH, functools.partial(serve_standby, self._config, self._name, self.turns)),
             self._roll_caller.route(),

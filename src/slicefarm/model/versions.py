@@ -31,6 +31,7 @@ class Span(NamedTuple):
 
 KNOWN = Span(6, 7)
 PARTS_OF_SERIES = 7
+EDITIONS_OF_LINKS = 7
 
 
 class NodeVersion(msgspec.Struct, frozen=True):

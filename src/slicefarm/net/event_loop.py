@@ -15,6 +15,7 @@ T = TypeVar("T")
 
 _LEAST_REST_S, _REST_FACTOR = 5.0, 1000
 _TRIMMED_BYTES_PER_S = 10e6
+_M_MMAP_THRESHOLD, _M_ARENA_MAX = -3, -8
 malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", lambda _: 0)  # Only glibc has it.
 
 
@@ -33,6 +34,17 @@ def keep_collecting_garbage() -> None:
     gc.collect()
     rest_s = max(_LEAST_REST_S, _REST_FACTOR * (time.thread_time() - began))
     asyncio.get_running_loop().call_later(rest_s, keep_collecting_garbage)
+
+
+def map_large_buffers() -> None:
+    """Keeps the buffers of TLS connections out of the heap. Call it before any connection or thread is made.
+
+    Once one has been freed, glibc would cut them from the heap. Small objects that live on then split the gaps that
+    they leave, so each new one goes further up, and the heap grows for as long as connections come and go.
+    """
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(_M_MMAP_THRESHOLD, 128 << 10)
+        mallopt(_M_ARENA_MAX, 1)
 
 
 def keep_trimming() -> None:

@@ -8,6 +8,7 @@ import asyncio
 import random
 import time
 
+import aiohttp
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -41,6 +42,7 @@ from slicefarm.model.pyramid import Pyramid, is_chunk, never_empty
 from slicefarm.model.records import blob_name
 from slicefarm.model.scan import slot, volume_name
 from slicefarm.model.segments import outer_id
+from slicefarm.net.calls import greet
 from slicefarm.net.server import (
     BODY,
     ROLE,
@@ -52,7 +54,7 @@ from slicefarm.net.server import (
     require_still_in_force,
 )
 
-_GUIDE_S = 1.0
+_GUIDE_S, _GREETING_S = 1.0, 2.0
 _CLOCK_SLACK = 1.01
 _MOST_KEPT = 1024
 
@@ -140,10 +142,11 @@ async def outlast_viewers(term: Term, name: str) -> None:
 
 
 class Looking:
-    def __init__(self, config: ClusterConfig, ask_leader: Handler) -> None:
+    def __init__(self, config: ClusterConfig, session: aiohttp.ClientSession, ask_leader: Handler) -> None:
         """`ask_leader` has the leader answer a request with `give_guide`."""
         self._key, self._ask_leader = Credentials(config.secret).links, ask_leader
         self._guides: dict[str, tuple[float, _Guide]] = {}
+        self._session, self._greetings = session, dict[str, asyncio.Task[bool]]()
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -179,12 +182,12 @@ class Looking:
         if request.method == "POST":
             return await self._link(request, guide)
         if key is not None:
-            return self._zarr(guide, key, shared or Shared(name, guide.scan_id, None, None))
+            return await self._zarr(guide, key, shared or Shared(name, guide.scan_id, None, None))
         box, grey = region_in(guide.shaped.shape, request.query, guide.shaped.is_sweep)
         if guide.shaped.volumes not in (None, 1):
             raise name_a_volume(name)
         name = volume_name(name, 0) if guide.shaped.volumes else guide.scan
-        return self._redirect(guide, Look(name, guide.scan_id, grey, None, box, None))
+        return await self._redirect(guide, Look(name, guide.scan_id, grey, None, box, None))
 
     async def _link(self, request: web.Request, guide: _Guide) -> web.Response:
         asked = await read_json(request, LinkRequest) if request.get(BODY) else LinkRequest()
@@ -194,21 +197,38 @@ class Looking:
         url = await request[GUARD].revocable(request[CALLER], url, guide.scan, asked.expires_s)
         return json_response(Links(url, expires_at), 201)
 
-    def _zarr(self, guide: _Guide, key: str, shared: Shared) -> web.Response:
+    async def _zarr(self, guide: _Guide, key: str, shared: Shared) -> web.Response:
         if not is_chunk(key):
             return web.Response(body=msgspec.json.encode(guide.shaped.document(key, shared.grey)))
         volume, box, chunk = guide.shaped.chunk(key)
         name = guide.scan if volume is None else volume_name(guide.scan, volume)
         look = Look(name, guide.scan_id, shared.grey, shared.expires_at, box, chunk)
-        return self._redirect(guide, look)
+        return await self._redirect(guide, look)
 
-    def _redirect(self, guide: _Guide, look: Look) -> web.Response:
+    async def _redirect(self, guide: _Guide, look: Look) -> web.Response:
         row = random.choice(look.box.rows)
         first = home_of(look.scan, row, guide.stores) if guide.stores else 0
-        if not (urls := list(filter(None, guide.stores[first:] + guide.stores[:first]))):
+        urls = list(filter(None, guide.stores[first:] + guide.stores[:first]))
+        while urls and look.chunk and not await self._answers(urls[0]):
+            del urls[0]
+        if not urls:
             raise unavailable("No store of the tier was heard from just now.")
         headers = {"Location": urls[0] + look.path("looks", self._key), ALSO_AT_HEADER: " ".join(urls[1:3])}
         return web.Response(status=307, headers=headers)
+
+    async def _answers(self, store: str) -> bool:
+        """Just now. zarr-python 2 would take a store that is down for a chunk of zeros."""
+
+        async def ask() -> bool:
+            try:
+                await greet(self._session, store, _GREETING_S)
+            except Problem:
+                return False
+            return True
+
+        if store not in self._greetings or self._greetings[store].done():
+            self._greetings[store] = asyncio.create_task(ask())
+        return await asyncio.shield(self._greetings[store])
 
 
 async def _named(term: Term, name: str) -> Scan | Series:

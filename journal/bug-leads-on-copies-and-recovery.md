@@ -26,7 +26,7 @@ Models that tested 0.9.0 from outside left these without a script. *Read* means 
 | Archived scans that were unreadable are checked without pacing | Read, and left so. Pacing would keep them unreachable for hours. The manual now says it |
 | The identity object gets a new version every few seconds | Read, and left so. Its mark is what tells a clone from the original |
 | Each Slurm job that ends leaves `worker_down` | Not tried |
-| A trial's nodes report to a real coordinator that had joined | **Open**, and only read. A copied ledger has that node's address, and the trial has the secret. The manual now warns of it |
+| A trial's nodes report to a real coordinator that had joined | [Fixed](bug-trial-calls-joined-nodes.md) |
 | A standby that reads ahead logs a false alarm if a scan is deleted meanwhile | **Open**, and only read. It is one line in a log |
 | `slicefarm rerun` has no flag for the `deadline_s` that its refusal advises | Read. That command always asks for the longest, and then gets other advice |
 | An upgraded scan keeps its old manifest in the archive | Not tried. It costs a small file |

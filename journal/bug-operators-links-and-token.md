@@ -16,6 +16,9 @@ signatures instead, and each node reads that one list while such links are in us
 A model testing this got a fresh link for a revoked one, from a store that could not reach the ledger and sent the reader on. A store now passes on the very same link, and signs none.
 One token for all redirects lost: revoking it would fail every export under way, and stores of 0.9.0 would charge those reads to a group.
 
+**Without their URLs,** those could still be ended only with the secret. Each now belongs to an *edition*, which is listed and revoked like a token. Plain signatures are the first edition, and later
+links name theirs. Stores of 0.9.0 know of none, so that revocation is refused until the upgrade is finalised. For its 2 s, the operator's own reads can get 401.
+
 **A failed attempt.** At first a restore ended these links, as it ends every token. But those of 0.9.0 outlast a restore. So a link now works unless it is
 known to be revoked, and each revocation is also left on the stores. A leader collects those whenever a store starts, and `rebuild` does too.
 A model testing upgrades then found that a coordinator of 0.9.0 revokes a link in the ledger alone. So the leader now tells the stores of the ledger's revocations too.

@@ -26,3 +26,12 @@ It found two more stops. A node whose disk hung showed its mark, but counted as 
 - Each member that is called reads the stamps once a second. With SQLite each write takes one more sync, which concurrent writes share. Neither was timed.
 
 **Tests.** Those on snapshots and restarts in `tests/ledger/test_attendance.py`, and those on snapshots, the operator's word and the saved mark in `tests/ledger/test_rollback.py`.
+
+## Two reverts that were left
+
+| Revert | Cause | Fix | Test |
+|---|---|---|---|
+| Of most etcd members by under a second, while every node crashes | With etcd, marks were saved once a second | They are saved before a write is confirmed, as with SQLite | `test_a_write_is_in_the_saved_mark_before_it_is_acknowledged` |
+| To a state of 0.9.0, beside a node that was cut off since | It waited for no witness | It waits for all but [one machine that fell silent early](ledger-snapshots.md#a-snapshot-of-090) | `test_a_snapshot_of_0_9_0_serves_no_node_that_was_cut_off_since` |
+
+**Costs.** With etcd, each write waits for one more sync on the writer's disk, and at most for 0.5 s. An upgrade of the whole ledger beside two dead machines needs `serve-without`.

@@ -21,8 +21,10 @@ Models that tested 0.9.0 from outside left these leads. Each fix has a test that
 
 Not tried: empty folders that archived scans leave in `blobs/`, and `up` with 200 queued re-runs.
 
-A model that tested the ledger's fixes left three more, which were not followed up.
+A model that tested the ledger's fixes left three more.
 
-- With two of five members still on 0.9.0, four waited for the fifth. Those two drop the roster's list of seats that vote.
-- `join` refuses to change only a member's `peer_port`.
-- If the fifth member is paused, and not dead, the other four take 10 to 18 s to serve again.
+| Lead | Outcome | Test |
+|---|---|---|
+| With two of five members still on 0.9.0, four waited for the fifth | So they must. Those two drop the roster's list of seats that vote, so no disk shows that a write took three. Five of 0.9.0 wait too | |
+| `join` refuses to change only a member's `peer_port` | It refuses because the member still answers at its old `port`. The manual now says to change both | |
+| If the fifth member is paused, the other four take 10 to 18 s to serve again | **Real.** Each step waited 1 s for its status. After two timeouts it is now asked on the side | `tests/ledger/test_peers.py` |

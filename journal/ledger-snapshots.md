@@ -44,3 +44,10 @@ Take any state S, and the first node that is served after it. If that is a witne
 So a ledger that goes back to S waits for a node whose mark raises the alarm.
 
 Rule 2 has three exceptions, which keep it from waiting for ever: no witness is left, the only ones are on old disks, or the node is new and has not yet been excused.
+
+## A snapshot of 0.9.0
+
+0.9.0 wrote no excuses, so all that ever called are witnesses. The ledger waits for them, with one exception: a node has run through the restart, all that are absent
+are on one machine, and another node called after them. That is an upgrade beside one dead machine, which must be served.
+
+It is also this run: the snapshot is taken, all others are cut off, that machine returns, writes and dies, and the disk is reverted and upgraded. The disks and messages are the same in both.

@@ -36,9 +36,6 @@ OPEN_BUGS = {
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
         Plain("test_science.py::test_the_right_centre_of_a_faint_sample_in_a_furnace_is_not_called_wrong"),
     ],
-    "Some of the operator's links can be revoked only by their URLs": [
-        Plain("test_links.py::test_the_link_in_a_redirect_for_the_operator_can_be_revoked_without_its_url"),
-    ],
     "Accepted scans can be late": [
         Plain(
             "test_long_runs.py::test_a_fast_series_on_four_shared_cores_keeps_up_at_the_least_stride_that_is_accepted"

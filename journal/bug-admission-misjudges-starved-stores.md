@@ -71,3 +71,18 @@ The check then kept every promise, with a delay of 0.20 s and a worst tail of 8.
 **Why it ran out of time.** Such stores take the ten timed scans one at a time. At the 13 to 20 frames a second of a busy machine, those alone are 150 to 230 s of the 400, and the other phases need about 190. That is reckoned, since no run here ran out of time.
 
 A model that reviewed this change held that quicker stores could pass the old form. So that stays as an expected failure, and the paced scans take at most 32 s.
+
+## An attempt at the old pace
+
+| One run each | The three scans | Earlier scans' delay | Worst tail |
+|---|---|---|---|
+| As it is | Two are refused | 1.9 s | 10.5 s |
+| Frames may wait half the deadline, and 30 s of saving is always accepted | All are accepted | 4.6, 7.4 and 12.3 s | 41.9 s |
+
+So accepting them breaks the very promise that they are there to check, and was undone. Only cheaper saving could pass both.
+
+## A virtual network
+
+Where tunnels take two thirds of the stores' machines, an idle store's probe of its cores shows nothing. The leader learns it once frames queue, which is too late for the first scan.
+On the stage, counting on only a third of the cores refuses a scan of 8 s of saving that healthy stores have the time for. So that was not kept.
+Measuring the whole machine's CPU during the link's probe might work. It was not built, since no separate machines were there to try it on. The case is an expected failure.

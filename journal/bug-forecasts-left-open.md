@@ -4,7 +4,7 @@
 
 A model testing overload from outside wrote `slow_worker_never_backed_up`. Its scan has 31 s of computing, 48 s of frames and a deadline of 15 s, and is refused.
 The scan in `frame_resent_last` is declared in the same way, has less work, and must be refused: its first frame comes last, and frames are added in order.
-So no rule of admission passes both scripts. Only sums whose bytes do not depend on the order would.
+So no rule of admission passes both scripts.
 
 The refusal hid whether a slow worker is relieved. With 420 projections at 20 a second and a deadline of 30 s, the scan is accepted. One worker then ran a quarter of the time, and would have ended about 40 s after the last frame.
 It was backed up, and the tail was 8.7 s, in one run.
@@ -12,6 +12,9 @@ It was backed up, and the tail was 8.7 s, in one run.
 **The script is replaced.** Both scans are declared alike but for their sizes, and a declaration has no word on the order of frames. With its first frame last, either scan takes over 15 s, as
 `test_a_scan_that_one_resent_frame_would_make_late_is_refused` shows. A sender may resend any frame at any time, so accepting them would break `deadline_met`.
 Nor does `fitting_work_accepted` cover them: with a worker lost they are 35 and 46 s of work. That holds for this engine. One with sums in any order would change every slice's bytes, and was not tried.
+
+**An attempt.** Admission was made to trust that frames come in order. `frame_resent_last` was then accepted, and had a tail of 23.9 s against 15. And the script's scan was *still* refused.
+Each worker has 13 of its rows, which are 30.7 s of adding. If one is lost at the last frame, the other two need over 15 s for those. A scan must be in time after such a loss, so even sums in any order could not get it accepted.
 
 `tests/system/test_slow_worker.py` has the script's cluster, deadline, pauses and control, with 300 projections at 30 a second in place of 720 at 15. Its tail was 10.2 s in both cases.
 With the old bug put back, so that only a worker three times slower is relieved, it failed with 19.8 s. So does its twin on the stage, in `tests/coordinator/test_judge.py`.

@@ -1,6 +1,6 @@
 # Readers held up a sender with one connection
 
-**Found by** the model that built [the gate's share for readers](store-gate.md#readers-on-a-strained-store), on a made-up clock. Another model has now shown it on real stores. **It is only partly fixed.**
+**Found by** the model that built [the gate's share for readers](store-gate.md#readers-on-a-strained-store), on a made-up clock. Another model has now shown it on real stores.
 
 **How it showed.** Three stores shared 0.45 of a core. One connection sent 25 frames a second for 10 s. Beside eight readers who never paused, that took 12.7 and 13.9 s, and up to 19.5 s on a busy machine.
 
@@ -17,6 +17,7 @@ The scan then took 10.1 s in both runs, on the busy machine.
 
 **Cost.** Those readers got about 35 slices a second, in place of 200. A detector that is slow by itself has that effect too, on such stores.
 
-**Left.** A pause does not bound a crowd: 48 readers still delayed the scan by 6.3 s. `test_a_crowd_of_readers_delays_no_sender_with_one_connection` is expected to fail.
+**A crowd.** A fixed pause did not bound one: 48 readers still delayed the scan by 6.3 and 11.1 s. The pause now grows with their number, up to 0.8 s, since a reader may give up after 1 s.
+Beyond 48 at once, or more where a ninth of the stores' CPU serves more, they get 503. The scan then lagged by 0.2 and 0.0 s beside 48. Only the stage has tried a larger crowd.
 
 **Tests.** `test_readers_pause_while_a_scan_falls_behind_on_stores_that_wait_for_a_core` in `tests/coordinator/test_measuring.py`. `tests/system/test_starved_stores.py` is a long run on real stores, and lags by 4.5 s without the fix.

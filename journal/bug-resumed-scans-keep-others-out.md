@@ -1,17 +1,20 @@
-# A group's resumed scans kept every other group out
+# A group's resumed scans exceeded its share, and kept every other group out
 
 **Found by** a model testing from outside (`resumed_scans_exceed_the_share`).
 
 **How it showed.** A group's 100 scans stalled. It opened 100 more, and the first ones resumed. Every other group then got 429 for `scans`.
 
-**Cause.** A stalled scan has no place among the 200, and takes one without asking when its next frame is saved.
+**Cause.** A stalled scan has no place among the 200, and took one without asking when its next frame was saved.
 
-**Fix.** For a live scan, each other group counts with at most its share. The forecasts still have all of that group's work, and it gets no further scan itself.
+**Fix.** A scan that resumes while its group or the cluster has no place left takes its frames, but gets no worker and is in no forecast. It shows `waiting_for_workers` and says why.
+It gets the next free place, before any new scan. Its header has `awaits_place`, so a new leader knows. A leader of 0.9.0 ignores that, and runs it.
 
-**What cannot be fixed.** The group still runs more than its share, which is what the script asserts. The manual says both that a stalled scan blocks nobody, and that its next frame resumes it.
-Up to that frame, a scan that will resume is the same as an abandoned one. So the count could be kept only by refusing live scans for abandoned ones, or frames of an accepted scan. Both risk data, and neither was built.
+| Option | Why not |
+|---|---|
+| Count each other group with at most its share | This was the first fix. The group still ran 200, and over 200 could be admitted |
+| Let stalled scans keep their places | Abandoned scans would get live ones refused |
+| Leave the scan `stalled` while its frames come | Exports and incomplete re-runs take that state for the end of its frames |
 
-**Cost.** More than 200 scans can run at once, as they could before.
+**Cost.** Such a scan can miss its deadline. Its state is still `acquiring`, which is all that the script counts, so the script must leave out those that wait.
 
-**Test.** `test_a_group_whose_stalled_scans_resume_beyond_its_share_keeps_no_other_out` in `tests/coordinator/test_shares.py`.
-`test_a_group_whose_stalled_scans_resume_runs_only_its_share` is expected to fail.
+**Tests.** Those on resumed scans in `tests/coordinator/test_shares.py`.

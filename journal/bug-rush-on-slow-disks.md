@@ -53,3 +53,14 @@ With syncs of 15 ms, a later scan lagged by 1.2 s against 0.9, side by side. An 
 The path still counted as quick, so the window shrank to its floor. The third scan lagged by 9 to 18 s, against 2 to 3 s, which is more than a detector holds.
 
 **Tests.** `test_a_rush_onto_slow_disks_delays_no_earlier_scan` was expected to fail. `test_an_earlier_detector_that_paused_once_takes_no_room_from_a_later_scan` fails with the undone fix, whose own two tests went with it.
+
+## Three scans abreast
+
+Up to three scans still share a slow disk evenly. A fourth attempt let the second begin a third of a queueing time later, and the third two thirds. These are their lags after 20 s with eight connections each, on a made-up clock.
+
+| | As it is | With that |
+|---|---|---|
+| The disk's bandwidth is short | 4.8, 4.8, 4.8 s | 0.2, 4.1, 10.2 s |
+| Syncs take 30 ms, with bandwidth to spare | 0.1, 0.1, 0.1 s | 0.1, 5.3, 6.3 s |
+
+The gate cannot tell the wait for a shared sync from a queue. So this made scans late that are now in time, and was not kept.

@@ -15,6 +15,10 @@
 
 Six runs then had no backups, but for one with ten. On two busy cores there were still 11 to 308. In the three of those runs that were logged, up to three workers had stood still, gone silent, or become five times slower than the fastest. One such verdict backs up all of a worker's volumes.
 
+**On two cores.** There every worker pauses now and then, so one pause shows nothing. The leader now notes how overdue each worker's reports lately were. For volumes, a verdict waits eight times the median of that, and at most 4 s.
+On quiet cores that is next to nothing. Three runs before had 0, 0 and 428 backups, and six runs after it had none. `tests/system/test_crowded_workers.py` is that long run.
+A first attempt waited a fifth of the time that a volume had spent in the backlog. It missed the pauses of the first seconds, and three of six runs had 67 to 238 backups.
+
 **Option that lost.** A least time for each step would hide a stopped worker that has only tiny slices.
 
 **Cost.** If most workers stop at once, their rows move when their leases end, after 2.5 s in place of 1 s.

@@ -43,12 +43,16 @@ OPEN_BUGS = {
         Plain(
             "test_long_runs.py::test_slow_stores_acknowledge_an_accepted_scans_frames_before_the_detectors_buffer_is_full"
         ),
-        Plain("test_long_runs.py::test_a_crowd_of_readers_delays_no_sender_with_one_connection"),
-        Plain("test_long_runs.py::test_twenty_workers_on_two_cores_repeat_few_rows_of_a_series"),
+        Plain(
+            "test_long_runs.py::"
+            "test_a_fourfold_rush_onto_fourteen_nodes_on_four_cores_is_refused_quickly_and_delays_nobody"
+        ),
+        Plain("test_sharing.py::test_a_first_scan_is_refused_if_the_network_will_leave_the_stores_too_little_cpu"),
         Plain("test_sharing.py::test_the_first_of_three_scans_gets_more_than_a_third_of_a_slow_disk"),
     ],
-    "A group can run more than its share of the scans": [
-        Plain("test_sharing.py::test_a_group_whose_stalled_scans_resume_runs_only_its_share"),
+    "Later scans can pass earlier ones": [
+        Plain("test_sharing.py::test_a_rush_of_other_groups_scans_delays_no_long_scan_or_rerun"),
+        Plain("test_sharing.py::test_a_scan_whose_sums_begin_again_keeps_its_place_while_it_sends"),
     ],
     "Scans that would fit can be refused": [
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),

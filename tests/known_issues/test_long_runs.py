@@ -14,7 +14,7 @@ import pytest
 from benchmarks.shift.__main__ import Shift, measure
 from benchmarks.shift.slow_cores import stores_on_few_cores
 from tests.known_issues.expecting import by_chance, the_bug
-from tests.known_issues.running import HERE, has, run
+from tests.known_issues.running import HERE, has
 from tests.system.scans import random_scan
 
 pytestmark = [
@@ -104,16 +104,6 @@ def test_a_fast_series_on_four_shared_cores_keeps_up_at_the_least_stride_that_is
     assert done.returncode == 0, done.stderr
     with the_bug():
         assert json.loads(done.stdout.splitlines()[-1])["tails_s"]["worst"] <= 6
-
-
-@by_chance
-def test_twenty_workers_on_two_cores_repeat_few_rows_of_a_series(shared):
-    cores = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, sorted(cores)[:2])
-    try:
-        run(shared / "bugs/admission/series_backlog_is_backed_up.py")
-    finally:
-        os.sched_setaffinity(0, cores)
 
 
 @by_chance

@@ -6,7 +6,9 @@ import pytest
 
 from slicefarm.model.errors import Problem
 from tests.coordinator.busy_stage import BusyStage
-from tests.coordinator.stage import settings
+from tests.coordinator.stage import Stage, settings
+from tests.coordinator.test_admission import refusal
+from tests.coordinator.test_measuring import stores_work
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.store.test_gate import first_scans_share
 
@@ -65,3 +67,15 @@ def test_a_scan_whose_sums_begin_again_keeps_its_place_while_it_sends():
         with the_bug():
             assert long.rescue <= small.rescue
         stage.run(0.1)
+
+
+@open_bug
+def test_a_first_scan_is_refused_if_the_network_will_leave_the_stores_too_little_cpu():
+    fresh, tried = Stage(workers=8, store_speed=1), Stage(workers=8, store_speed=1)
+    flood, left = settings(rows=8, columns=64, angles=90_000, fps=10_000), tried.farm.fleet.store_cores()[0] / 3
+    stores_work(tried, 15, frames=4000 * left, cpu_s=left, held_back_s=1)
+    assert refusal(tried, "g/a", flood)["resource"] == "stores"
+    with contextlib.suppress(Problem):
+        fresh.accept("g/a", flood)
+    with the_bug():
+        assert not fresh.farm.catalog.active()

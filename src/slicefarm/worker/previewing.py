@@ -359,6 +359,8 @@ def _for_a_sketch(
         flats=flats,
         darks=darks,
         flat_value=flat_value,
+        pick_projections=(),
+        turn=None,
         slice_width=settings.unbinned_slice_columns,
         remove_rings=False,
         ring_strength=None,

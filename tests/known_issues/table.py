@@ -12,9 +12,6 @@ OPEN_BUGS = {
     "Missing copies can wait": [
         Plain("test_copies.py::test_a_store_that_is_nine_tenths_full_has_room_for_a_third_copy"),
     ],
-    "A re-run of a series can lose part of its recipe": [
-        Plain("test_series.py::test_a_thin_reruns_volume_keeps_its_measured_angles_when_the_original_is_deleted"),
-    ],
     "Two senders can mix one scan": [
         Plain("test_senders.py::test_two_acquisitions_that_opened_an_empty_scan_do_not_complete_it"),
         Plain("test_senders.py::test_a_mixture_gives_no_slice_although_its_store_reports_late"),
@@ -39,9 +36,6 @@ OPEN_BUGS = {
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
         Plain("test_science.py::test_the_right_centre_of_a_faint_sample_in_a_furnace_is_not_called_wrong"),
     ],
-    "Some of the operator's links can be revoked only by their URLs": [
-        Plain("test_links.py::test_the_link_in_a_redirect_for_the_operator_can_be_revoked_without_its_url"),
-    ],
     "Accepted scans can be late": [
         Plain(
             "test_long_runs.py::test_a_fast_series_on_four_shared_cores_keeps_up_at_the_least_stride_that_is_accepted"
@@ -49,12 +43,16 @@ OPEN_BUGS = {
         Plain(
             "test_long_runs.py::test_slow_stores_acknowledge_an_accepted_scans_frames_before_the_detectors_buffer_is_full"
         ),
-        Plain("test_long_runs.py::test_a_crowd_of_readers_delays_no_sender_with_one_connection"),
-        Plain("test_long_runs.py::test_twenty_workers_on_two_cores_repeat_few_rows_of_a_series"),
+        Plain(
+            "test_long_runs.py::"
+            "test_a_fourfold_rush_onto_fourteen_nodes_on_four_cores_is_refused_quickly_and_delays_nobody"
+        ),
+        Plain("test_sharing.py::test_a_first_scan_is_refused_if_the_network_will_leave_the_stores_too_little_cpu"),
         Plain("test_sharing.py::test_the_first_of_three_scans_gets_more_than_a_third_of_a_slow_disk"),
     ],
-    "A group can run more than its share of the scans": [
-        Plain("test_sharing.py::test_a_group_whose_stalled_scans_resume_runs_only_its_share"),
+    "Later scans can pass earlier ones": [
+        Plain("test_sharing.py::test_a_rush_of_other_groups_scans_delays_no_long_scan_or_rerun"),
+        Plain("test_sharing.py::test_a_scan_whose_sums_begin_again_keeps_its_place_while_it_sends"),
     ],
     "Scans that would fit can be refused": [
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),

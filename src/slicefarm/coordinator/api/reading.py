@@ -27,13 +27,14 @@ from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.measured import ANGLES_HEADER
 from slicefarm.model.records import Header, Record, blob_name
 from slicefarm.model.scan import slot
-from slicefarm.model.segments import frame_home, segment_name, slice_home
+from slicefarm.model.segments import frame_home, segment_name, slice_home, volumes_a_segment
 from slicefarm.net.server import parse, requested_scan
 
 RESTS_ON = web.ResponseKey[tuple[str, list[int]]]("rests_on")
 """A scan's id, and the published rows that an answer gives. Those never change, so nothing else has to be settled."""
 
 _TURN_WITHIN_S = 1.0
+_SHORT_OF_CPU = "The stores are short of CPU, and are saving frames. Ask again."
 _Side = Annotated[int, msgspec.Meta(ge=1)]
 
 
@@ -41,12 +42,18 @@ def in_turn(handler: TermHandler) -> TermHandler:
     """Turns go by lot. In a queue, each would go to the reader who is about to give up."""
 
     async def handle(term: Term, request: web.Request) -> web.Response:
-        until_s = time.monotonic() + _TURN_WITHIN_S
-        if pause_s := term.farm.fleet.meters.readers.pause_s:
-            await asyncio.sleep(pause_s)
+        until_s, readers = time.monotonic() + _TURN_WITHIN_S, term.farm.fleet.meters.readers
+        if pause_s := readers.pause_s:
+            readers.pausing += (is_let_in := not readers.is_crowded)
+            try:
+                await asyncio.sleep(pause_s)
+            finally:
+                readers.pausing -= is_let_in
+            if not is_let_in:
+                raise unavailable(_SHORT_OF_CPU)
         while not term.farm.fleet.meters.take_reading_turn():
             if time.monotonic() > until_s:
-                raise unavailable("The stores are short of CPU, and are saving frames. Ask again.")
+                raise unavailable(_SHORT_OF_CPU)
             await asyncio.sleep(random.uniform(0, _TURN_WITHIN_S / 4))
         return await handler(term, request)
 
@@ -80,7 +87,8 @@ def _in_segment(series: Header, asked: Mapping[str, str]) -> tuple[str, str] | N
     volume, row, rows = asked.get("volume", ""), asked.get("row", ""), series.summary.rows if series.summary else 0
     if not (volume.isdecimal() and row.isdecimal() and int(row) < rows):
         return None
-    return slice_home(series.id, rows, int(volume)), slot("slices", int(volume) * rows + int(row))
+    home = slice_home(series.id, series.segment_volumes or volumes_a_segment(rows), int(volume))
+    return home, slot("slices", int(volume) * rows + int(row))
 
 
 @in_turn

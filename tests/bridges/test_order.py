@@ -269,3 +269,30 @@ def test_a_tick_of_rounded_stamps_is_no_pause():
     beamline = Beamline("None", "None", variables={"NumAngles": 300})
     beamline.scan(steps_s=[0.001] * 99 + [0.002])
     assert beamline.stop() == {0: []} and not beamline.reports_loss
+
+
+@pytest.mark.parametrize(("ripple", "cycle", "late"), [(0, 1, 0.9), (0, 1, 0.7), (0.1, 40, 0.5), (0.03, 150, 0.3)])
+def test_an_ignored_trigger_that_cannot_be_proved_is_a_doubt(ripple, cycle, late):
+    for first in range(5, 350, 10):
+        lacking = (beamline := rippled(ripple, cycle, [first], late)).stop()[0]
+        assert beamline.reports_loss and (("projections", first) in lacking or "whole periods late" in beamline.log)
+
+
+def test_a_busy_ioc_among_even_stamps_is_no_doubt():
+    draw = random.Random(0)
+    (beamline := fly([draw.uniform(0, 0.02) + max(0, 1.9 - 0.95 * (index % 13)) for index in range(3, 103)])).stop()
+    assert not beamline.reports_loss
+
+
+@pytest.mark.parametrize("tick_s", [1 / 64, 0.001])
+@pytest.mark.parametrize("ticks", [0.5, 0.8, 1.02, 1.28, 1.6, 2.37, 2.67, 3.4])
+def test_a_coarse_clock_costs_no_frame_and_hides_no_ignored_trigger(tick_s, ticks):
+    def take(ignored, phase):
+        times = itertools.accumulate(ticks * (1 + 0.03 * math.sin(index / 32 + phase)) for index in range(302))
+        stamps_s = [math.floor(time) * tick_s for index, time in enumerate(times) if index != ignored + 1]
+        beamline = Beamline("None", "None", variables=FLY | {"NumAngles": 300})
+        beamline.scan(steps_s=[after - before for before, after in itertools.pairwise(stamps_s)])
+        return beamline.stop()[0], beamline.reports_loss
+
+    for phase in range(6):
+        assert not take(300, phase)[0] and take(40 + 37 * phase, phase)[1]

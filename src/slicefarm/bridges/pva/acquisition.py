@@ -45,8 +45,10 @@ class Acquisition:
 
     @property
     def doubted_from(self) -> int | None:
-        """The index after a pause that looks like an ignored trigger, in a scan that may have none."""
-        found = None if self._is_paced else self._jumps.found
+        """The index after a pause that may be an ignored trigger, though the later frames keep their places."""
+        found = self._jumps.doubted if self._is_paced else self._jumps.found
+        if self._is_paced and found is not None and found >= self._end_of_pace:
+            return None
         return None if found is None or self.origin is None else found - self.origin
 
     def add(self, tick: Tick) -> None:
@@ -114,12 +116,14 @@ class Acquisition:
     def _ends_as_due(self) -> bool:
         return self.origin is None and self.last.position + 1 - self.length == self.due
 
+    @property
+    def _end_of_pace(self) -> int:
+        end = self.pace.unproved[0].position if self.pace.unproved else self.last.position + 1
+        return min([end, *self._jumps.suspects, *filter(None, [self._jumps.found])]) if self._is_paced else end
+
     def _in_pace(self) -> int:
         """How many of the waiting frames are known to be."""
-        end = self.pace.unproved[0].position if self.pace.unproved else self.last.position + 1
-        if self._is_paced:
-            end = min([end, *self._jumps.suspects, *filter(None, [self._jumps.found])])
-        return bisect.bisect_left(self.waiting, end, key=lambda tick: tick.position)
+        return bisect.bisect_left(self.waiting, self._end_of_pace, key=lambda tick: tick.position)
 
     def _give(self) -> list[Tick]:
         count = self._in_pace()

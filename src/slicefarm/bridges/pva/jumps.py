@@ -2,6 +2,7 @@
 
 `Pace` measures each frame against the last few. Scattered stamps and a stage's ripple can hide an ignored trigger from
 that. So at each long interval, a smooth curve with one step is fitted to the frames on both sides of it.
+Where that neither shows a jump nor rules one out, the scan is in doubt.
 """
 
 import itertools
@@ -12,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.bridges.pva.numbering import Tick
-from slicefarm.bridges.pva.pace import ROUNDED_S
+from slicefarm.bridges.pva.pace import STEEPEST, is_one_tick
 
 _Times = NDArray[np.float64]
 """Two rows: positions, and by how many periods each frame is behind an even beat."""
@@ -27,6 +28,8 @@ _LONG, _SHORT = 1.4, 0.3
 _EXACT, _LOCKED, _SMOOTH = 0.03, 0.2, 0.15
 """In periods, RMS: of stamps about an even beat that they keep exactly, or at all, and of intervals that swing."""
 _MOST_ERROR = 0.2
+_STRETCH = 0.3
+"""In periods. If scatter leaves less than this of an ignored trigger's, it adds the rest to the next interval."""
 _MOST_UNTRIGGERED = 3
 """In periods. A longer jump is taken for a pause, if nothing says that the scan flies."""
 
@@ -40,6 +43,8 @@ class Jumps:
         """The positions after long intervals, until enough frames have followed."""
         self.found: int | None = None
         """The position after the first jump."""
+        self.doubted: int | None = None
+        """That after the first interval which may hide one."""
 
     def add(self, tick: Tick) -> None:
         if self.found is not None:
@@ -49,20 +54,42 @@ class Jumps:
         if self._period_s > 0:
             before, before_s = self._ticks[-2]
             late = (tick.stamp_s - before_s) / self._period_s - (tick.position - before)
-            is_rounding = abs(late * self._period_s - ROUNDED_S) < 1e-6
+            is_rounding = is_one_tick(late * self._period_s)
             if late > _LONG - 1 and not is_rounding and self._is_telling(self._times()[:, :-1]):
                 self.suspects.append(tick.position)
             elif late < _SHORT - 1:
                 self.suspects.clear()
         if self._count % _SIDES[1] == 0:
-            pairs = itertools.pairwise(self._ticks)
-            self._period_s = statistics.median((b_s - a_s) / (b - a) for (a, a_s), (b, b_s) in pairs)
+            self._period_s = statistics.median(self._intervals_s(1, len(self._ticks)))
         while self.suspects and len(self._ticks) > _SIDES[-1] and self.suspects[0] <= self._ticks[-_SIDES[-1]][0]:
             self._judge()
+        self._doubt(len(self._ticks) - _SIDES[-1])
 
     def finish(self) -> None:
         while self.suspects:
             self._judge()
+        if len(self._ticks) > _SIDES[0]:
+            self._period_s = self._period_s or statistics.median(self._intervals_s(1, len(self._ticks)))
+            for at in range(len(self._ticks))[1 - _SIDES[-1] :]:
+                self._doubt(at)
+
+    def _intervals_s(self, start: int, stop: int) -> list[float]:
+        """Those before these ticks, for each position."""
+        pairs = itertools.pairwise(itertools.islice(self._ticks, max(start - 1, 0), stop))
+        return [(b_s - a_s) / (b - a) for (a, a_s), (b, b_s) in pairs]
+
+    def _doubt(self, at: int) -> None:
+        """Judges the interval before that tick, however uneven the stamps are."""
+        if at < 1 or self._period_s <= 0 or not self._is_triggered or self.doubted is not None:
+            return
+        (before, before_s), (position, stamp_s) = self._ticks[at - 1], self._ticks[at]
+        if stamp_s - before_s < (position - before + _STRETCH) * self._period_s:
+            return
+        around = self._intervals_s(at - 2, at + 3)
+        if _is_a_ramp(around) or _is_a_ramp(around[::-1]):
+            return
+        if _may_step(self._times(), position):
+            self.doubted = position
 
     def _times(self) -> _Times:
         positions, stamps_s = np.array(self._ticks).T
@@ -88,6 +115,21 @@ class Jumps:
         if error < _MOST_ERROR and 1 <= round(step) <= most and abs(step - round(step)) < slack and step > 5 * error:
             self.found = position
             self.suspects.clear()
+
+
+def _is_a_ramp(intervals_s: list[float]) -> bool:
+    return all(0.95 * before < after < STEEPEST * before for before, after in itertools.pairwise(intervals_s))
+
+
+def _may_step(times: _Times, position: int) -> bool:
+    """Whether a lasting step of whole periods fits about as well as none."""
+    before, after = times[1, times[0] < position], times[1, times[0] >= position]
+    rises = (np.quantile(after[:side], 0.25) - np.quantile(before[-side:], 0.25) for side in _SIDES[1:])
+    if all(abs(rise) < _LOCKED for rise in rises):  # The promptest frames keep the old beat.
+        return False
+    error, step = min(_fit(times, position, side) for side in _SIDES)
+    errors = 3 if step < 0.5 else 10  # A quick ripple biases the fit.
+    return abs(step - max(round(step), 1)) < errors * error + 0.1
 
 
 def _is_catching_up(times: _Times, position: int, step: int) -> bool:

@@ -17,9 +17,10 @@ from slicefarm.bridges.pva.numbering import Tick
 _LAG = 0.8
 """In periods. tomoscan's class for 32-ID-C found frames up to 0.76 late, and ignored triggers from 0.94 on."""
 _CAUGHT_UP = 0.4
-_UNEVEN, _JITTER = 0.15, 0.2
+_UNEVEN, _JITTER, _BLIND = 0.15, 0.2, 0.3
 ROUNDED_S = 0.001
 """Stamps may be rounded to this, and then show no jitter although their period is a little off."""
+_WINDOWS_TICK_S = 1 / 64
 _GAIN = 0.02
 """Frames that catch up do so by at least this much each."""
 _SPURT = 0.5
@@ -27,7 +28,7 @@ _SPURT = 0.5
 _INTERVALS, _MOST_INTERVALS = 8, 64
 """How many show the period."""
 _SETTLED = 16
-_STEEPEST = 1.6
+STEEPEST = 1.6
 """Next to its standstill, a stage makes one interval 1.45 times as long as its neighbour."""
 _SLOW, _CRAWLING = 1.1, 1.4
 """In periods. At the second, the camera has too much time to ignore a trigger."""
@@ -44,8 +45,14 @@ class Pace:
     @property
     def is_uneven(self) -> bool:
         """So much that an ignored trigger may have gone unnoticed."""
-        period_s = statistics.median_low(self._intervals_s or [0])
+        period_s = self._period_s()
         return period_s > 0 and self._jitter(period_s) >= _UNEVEN
+
+    @property
+    def is_blind(self) -> bool:
+        """The stamps scatter so much, or tick so seldom, that they cannot rule out an ignored trigger."""
+        period_s = self._period_s()
+        return len(self._intervals_s) >= _SETTLED and (period_s <= 0 or self._jitter(period_s) >= _BLIND)
 
     def add(self, tick: Tick) -> None:
         if not self._proved:
@@ -66,7 +73,7 @@ class Pace:
         """Whether a frame so many after the last one would be well in pace."""
         if self.unproved or not self._proved:
             return False
-        period_s, since_s = statistics.median_low(self._intervals_s), self._proved[-1].stamp_s
+        period_s, since_s = self._period_s(), self._proved[-1].stamp_s
         return stamp_s - since_s < (steps + _CAUGHT_UP) * period_s
 
     def add_late(self, late: Tick) -> None:
@@ -74,11 +81,21 @@ class Pace:
         if not self._proved or late.position > self._proved[-1].position:
             bisect.insort(self.unproved, late, key=lambda tick: tick.position)
 
+    def _period_s(self) -> float:
+        """A coarse clock gives intervals of two lengths, a tick apart. The period then lies between them."""
+        each_s = sorted(self._intervals_s or [0])
+        short_s, long_s = each_s[len(each_s) // 5], each_s[-1 - len(each_s) // 5]
+        if _SLOW * short_s < long_s < STEEPEST * short_s:
+            both_s = [it for it in each_s if min(abs(it - short_s), abs(it - long_s)) < _GAIN * short_s]
+            if len(both_s) > 0.8 * len(each_s):
+                return statistics.fmean(both_s)
+        return each_s[(len(each_s) - 1) // 2]
+
     def _begin(self) -> None:
         """The first frames are judged by their own period."""
         ticks, self.unproved = self.unproved, []
         self._intervals_s.extend(_intervals_s(ticks))
-        shortenings = (_SLOW * after <= before < _STEEPEST * after for before, after in pairwise(self._intervals_s))
+        shortenings = (_SLOW * after <= before < STEEPEST * after for before, after in pairwise(self._intervals_s))
         run_up = sum(takewhile(bool, shortenings))
         self._proved.append(ticks[run_up])
         for tick in ticks[run_up + 1 :]:
@@ -86,7 +103,7 @@ class Pace:
 
     def _judge(self, tick: Tick, is_counted: bool = False) -> None:
         self.unproved.append(tick)
-        period_s = statistics.median_low(self._intervals_s)
+        period_s = self._period_s()
         has_settled = (off := self._off_the_old_beat()) is not None and off < 1
         if period_s <= 0 or has_settled or not (self._lags(period_s) or self._has_only_drifted(period_s)):
             if len(self.unproved) == 1 and not is_counted:  # Frames that catch up say nothing of the period.
@@ -117,11 +134,11 @@ class Pace:
         last, ticks = self._proved[-1], self.unproved[: _MOST_INTERVALS + 1]
         if _lag(last, ticks[0], period_s) < _CAUGHT_UP or ticks[0].position - last.position > _INTERVALS:
             return False
-        before = [each / period_s for each in self._intervals_s if abs(each / period_s - 1) < _STEEPEST - 1]
+        before = [each / period_s for each in self._intervals_s if abs(each / period_s - 1) < STEEPEST - 1]
         beat_s = statistics.fmean(before[-_INTERVALS:]) * period_s
         if _lag(last, ticks[0], beat_s) < _LAG or self._jitter(period_s) >= _JITTER:
             return False
-        beats = before + [each / period_s for each in _intervals_s(ticks) if each < _STEEPEST * period_s]
+        beats = before + [each / period_s for each in _intervals_s(ticks) if each < STEEPEST * period_s]
         windows = ((beats[:at][-_INTERVALS:], beats[at:][:_INTERVALS]) for at in range(len(before), len(beats)))
         return all(len(new) * statistics.fmean(old) - sum(new) < _SPURT for old, new in windows)
 
@@ -163,9 +180,9 @@ class Pace:
 
     def _is_braking(self) -> bool:
         """Whether they have slowed down with no jump, and stay slow."""
-        period_s, intervals_s = statistics.median_low(self._intervals_s), _intervals_s([*self._proved, *self.unproved])
+        period_s, intervals_s = self._period_s(), _intervals_s([*self._proved, *self.unproved])
         pairs = ((max(before, period_s), after) for before, after in pairwise([period_s, *intervals_s]))
-        has_jumped = any(before < _CRAWLING * period_s and after > _STEEPEST * before for before, after in pairs)
+        has_jumped = any(before < _CRAWLING * period_s and after > STEEPEST * before for before, after in pairs)
         return not has_jumped and min(intervals_s[-2:]) > _SLOW * period_s
 
     def _lags(self, period_s: float) -> bool:
@@ -185,11 +202,21 @@ class Pace:
         return jitter < _JITTER and self._lag(period_s) >= least + lost * drift
 
     def _jitter(self, period_s: float) -> float:
+        if is_one_tick(period_s) and any(abs(each / period_s - 1) > _CAUGHT_UP for each in self._every_interval_s()):
+            return 1
         beats = [each / period_s for each in self._intervals_s]
         return sorted(abs(each - max(round(each), 1)) for each in beats)[len(beats) * 2 // 3]
 
+    def _every_interval_s(self) -> list[float]:
+        return [*self._intervals_s, *_intervals_s([*self._proved, *self.unproved[:1]])]
+
     def _lag(self, period_s: float) -> float:
         return max(_lag(tick, self.unproved[-1], period_s) for tick in self._proved)
+
+
+def is_one_tick(span_s: float) -> bool:
+    """Of a coarse clock. If frames come that quickly, an interval of two ticks is no sign of an ignored trigger."""
+    return abs(span_s - ROUNDED_S) < 1e-6 or abs(span_s / _WINDOWS_TICK_S - 1) < 0.003
 
 
 def _lag(before: Tick, after: Tick, period_s: float) -> float:

@@ -24,8 +24,8 @@ _ADD_COUNTER = "Add NumImagesCounter to the camera's attributes file"
 _TOO_LATE = "they came long after later frames. Set SortMode to Sorted in the camera's plugins"
 _LAGGING = "their time stamps show that the camera ignored a trigger, so their angles are not certain"
 _MAY_LAG = (
-    "The time stamps are whole periods late from projection {} on. If this is a fly scan, the camera ignored a "
-    "trigger, and those projections have wrong angles. Then re-run it with --angles."
+    "The time stamps may be whole periods late from projection {} on. If the camera ignored a trigger of a fly scan, "
+    "those projections have wrong angles. Then re-run it with --angles."
 )
 _MAY_BE_TURNED = (
     "The uniqueId skips {} before the first projection, and NumImagesCounter does not. If the driver discarded "
@@ -293,8 +293,9 @@ class Sequencer:
         self._place(acquisition, [] if doubt else acquisition.finish())
         if self._scan and (index := acquisition.doubted_from) is not None:
             self._assembly.remark(f"{self._scan.name}: {_MAY_LAG.format(index)}", is_loss=True)
-        if self._scan and acquisition.pace.is_uneven:
-            self._assembly.remark(f"{self._scan.name}: The time stamps are too uneven to rule out an ignored trigger.")
+        if self._scan and (acquisition.pace.is_uneven or acquisition.pace.is_blind):
+            text = f"{self._scan.name}: The time stamps are too uneven to rule out an ignored trigger."
+            self._assembly.remark(text, is_loss=acquisition.pace.is_blind)
         self._leftovers.set_aside(acquisition.lagging(), _LAGGING)
         advice = f". {_ADD_COUNTER}" if acquisition.first.marks.count is None else ""
         self._set_aside(acquisition.waiting, doubt or f"nothing proves which {kind} they are{advice}")

@@ -118,6 +118,23 @@ def test_a_series_that_is_stopped_before_all_of_a_kind_says_how_to_get_its_volum
     check(farm, scan, range(3))
 
 
+@pytest.mark.parametrize("last", ["flats", "darks"])
+def test_with_previous_such_a_series_gives_its_volumes_by_itself(farm, bridges, dectris, last):
+    first, lender, scan = "darks" if last == "flats" else "flats", new_scan(48), new_scan(48)
+    flags = "--center", CENTER, "--order", f"{first},projections,{last}", f"--{last}", len(lender.frames[last])
+    flags += f"--{last}-from", "previous", "--silence-s", 1
+    bridge = bridges.connect(farm, "dectris", dectris.address, *flags, *WINDOWS, "--scans", 2)
+    send(dectris, [*series(1, lender.frames[first], first[:-1]), *series(2, lender.frames["projections"], step=15.0)])
+    send(dectris, series(3, lender.frames[last], last[:-1]))
+    start, *images, end = series(5, scan.frames["projections"], step=15.0)
+    send(dectris, [*series(4, scan.frames[first], first[:-1]), start, *images[:35], end])
+    (scan.name,) = bridge.says(rf"(\S+): It was stopped before its {last}")
+    bridge.exits(0)
+    scan.frames[last] = lender.frames[last]
+    check(farm, scan, range(3))
+    assert any("previous scan's" in note for note in farm.status(scan)["warnings"])
+
+
 @pytest.mark.parametrize(("between", "is_doubted"), [("f f f", True), ("f f f f", False)])
 def test_a_scan_that_may_have_the_next_ones_flats_is_named(between, is_doubted):
     assembly = Detector("fpf", counts={"flats": 2}).take(f"f f pp {between} pp").assembly

@@ -136,6 +136,12 @@ class LiveScan(msgspec.Struct, kw_only=True):
     def has_lost(self, kind: FrameKind) -> bool:
         return {"flats": self.has_lost_flats, "darks": self.has_lost_darks}.get(kind, False) and not self.placed[kind]
 
+    def was_stopped_before(self, kind: FrameKind) -> bool:
+        """It is a series that was seen to end early, and all its frames of that kind were to come last."""
+        is_short = self.settings and self.counts["projections"] < self.settings.angles and not self.may_lack_its_last
+        never_came = sum(each == kind for each, _ in self.lost.get(NEVER_CAME, ()))
+        return bool(is_short) and 0 < never_came == self.counts[kind]
+
     def lose_all(self, kind: FrameKind) -> None:
         self.has_lost_flats |= kind == "flats"
         self.has_lost_darks |= kind == "darks"

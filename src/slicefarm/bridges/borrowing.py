@@ -1,5 +1,6 @@
 """Getting the centre, flats and darks of a scan's `previous`, from the cluster or from the spool."""
 
+import itertools
 import logging
 from dataclasses import dataclass, field
 
@@ -53,6 +54,18 @@ async def find_previous(client: AsyncClient, spool: Spool, scan: LiveScan, kinds
             if has_misfit and scan.geometry.dark_value is None:
                 raise invalid(f"It has no darks, and none of the earlier ones are {scan.shape}. Give --darks-from.")
     return previous
+
+
+async def find_stand_ins(client: AsyncClient, spool: Spool, series: LiveScan, kind: FrameKind) -> tuple[str, list[int]]:
+    """For a series that was stopped before its only flats or darks: a lender, and one of its frames for each slot."""
+    latest = next(iter(spool.state.lenders.before(series, kind, spool.state.assembly.scans)), None)
+    if not isinstance(latest, Lender):
+        raise invalid(f"No previous scan on the cluster has {kind} for it.")
+    if refusal := await _lend(client, spool, latest, series, kind, previous := Previous()):
+        raise invalid(refusal)
+    theirs = (await client.recipe(latest.name)).settings
+    sound = previous.parts.get(kind) or sorted({*range(theirs.count(kind))} - {*getattr(theirs, f"skip_{kind}")})
+    return latest.name, list(itertools.islice(itertools.cycle(sound[-series.counts[kind] :]), series.counts[kind]))
 
 
 async def lacking_frames(client: AsyncClient, lender: str, kind: FrameKind) -> dict[int, Problem]:

@@ -112,6 +112,9 @@ class Choices:
             darks = int(geometry.dark_value is not None)
             level = f"DarkFieldValue, {dark_level(scan):g}" if darks else "zero"
             notes.append(f"There are no darks, so the dark level is taken as {level}.")
+        for kind in self.from_previous if geometry.turning else ():
+            if scan.counts[kind] and not any(each == kind for each, *_ in scan.unsaved()):
+                notes.append(f"Its {kind} come last. If it was stopped before them, they are the previous scan's.")
         flats = scan.counts["flats"] or int(bool(reuse.flats_from))
         own = ScanSettings(
             rows=scan.shape.rows,

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from slicefarm.bridges.assembly import DAMAGED, NOT_HELD, Aside, LiveScan, Remark
-from slicefarm.bridges.borrowing import Previous, find_previous
+from slicefarm.bridges.borrowing import Previous, find_previous, find_stand_ins
 from slicefarm.bridges.choices import Choices, dark_level, searching
 from slicefarm.bridges.pixels import Packed, UnusableError
 from slicefarm.bridges.report import Report
@@ -112,6 +112,7 @@ class Uploader:
                 await self._strike_saved_from_lost(scan, settings)
             if (taken := scan.counts["projections"]) < settings.angles and not scan.may_lack_its_last:
                 await self._retrying(lambda: self._client.finish(scan.name, taken))
+                await self._lend_what_never_came(scan, settings)
         except Problem as problem:
             if scan.ended and not (scan.settings or any(self._spool.buffer.holds(it) for *_, it in scan.unsaved())):
                 self._report.vanished(scan)
@@ -128,6 +129,19 @@ class Uploader:
             self._report.delivered(scan)
         self._forget(scan)
         return self._spool.state.lenders.add(scan, is_unwanted, self._scans)
+
+    async def _lend_what_never_came(self, series: LiveScan, settings: ScanSettings) -> None:
+        for kind in filter(series.was_stopped_before, Choices(**series.chosen).from_previous if series.chosen else ()):
+            try:
+                find = functools.partial(find_stand_ins, self._client, self._spool, series, kind)
+                series.lenders[kind], series.lent_parts[kind] = await self._borrowing(find, series)
+            except Problem as problem:
+                log.warning("%s: It cannot borrow %s. %s", series.name, kind, problem)
+                continue
+            log.warning(
+                "%s: It was stopped before its %s, and gets those of %s.", series.name, kind, series.lenders[kind]
+            )
+            await self._send(series, settings)
 
     def _forget(self, scan: LiveScan) -> None:
         if not scan.settings:

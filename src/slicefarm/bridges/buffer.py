@@ -39,6 +39,8 @@ KEEP_FREE_BYTES = 256 << 20
 _DRAFTERS, _SYNCERS, _ERASERS = 3, 8, 2
 _BATCH_FRAMES, _BATCH_BYTES, _GATHER_S = 64, 1 << 20, 0.02
 """Small frames share a trip to a thread. An eraser that found only a few rests, so that more gather."""
+_LARGE_BATCH_FRAMES = 8
+"""So do large ones that have queued up, since each trip waits for a turn of the event loop."""
 _OVERHEAD_BYTES = 1024
 _DISK_TIMEOUT_S = 5.0
 _DELIVERY_TIMEOUT_S = 2.0
@@ -196,8 +198,8 @@ class FrameBuffer:
     async def _keep_drafting(self) -> None:
         while True:
             await self._added.until(lambda: self._unwritten or None)
-            batch, size = dict[int, float](), 0
-            while self._unwritten and len(batch) < _BATCH_FRAMES and size < _BATCH_BYTES:
+            batch, size, share = dict[int, float](), 0, min(len(self._unwritten) / _DRAFTERS, _LARGE_BATCH_FRAMES)
+            while self._unwritten and len(batch) < _BATCH_FRAMES and (size < _BATCH_BYTES or len(batch) < share):
                 serial, batch[serial] = self._unwritten.popitem(last=False)
                 size += _size(self._in_memory[serial])
             self._has_draft.update(batch)

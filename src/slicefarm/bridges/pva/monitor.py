@@ -30,6 +30,8 @@ log = logging.getLogger(__name__)
 
 _QUEUED_UPDATES = 1024
 """Beyond its queue, pvAccess overwrites one update with the next. The default is 4."""
+_TAKEN_TOGETHER = 64
+"""Hearing tomoscan and each turn of the event loop wait for other threads, which takes long on crowded cores."""
 _LOOK_UP_S = 0.05
 _ANSWER_S, _LAST_ANSWER_S = 5.0, 1.0
 _SEARCH_EVERY_S = 1.0
@@ -131,18 +133,20 @@ class Monitor:
             self._hear()
             return len(self._backlog)
 
-        silent_s, intake, search = 0.0, self._intake, None
+        silent_s, intake, search, in_hand = 0.0, self._intake, None, 0
         while not (intake.is_past_last_call and intake.out_of_time.is_set()):
-            self._hear()
-            if (update := self._backlog.popleft() if self._backlog else images.pop()) is not None:
+            if not in_hand:
+                in_hand = min(queued(), _TAKEN_TOGETHER)
+            if in_hand:
                 if search:
                     search.close()
-                await self._take(update, queued)
+                await self._take(update := self._backlog.popleft(), queued)
                 if isinstance(update, Exception) and not isinstance(update, Disconnected):
                     await asyncio.sleep(1)
                     return  # The server ended or refused this subscription, which is not renewed by itself.
                 silent_s, search = 0, _Search(self._channel) if isinstance(update, Disconnected) else None
-                await asyncio.sleep(0)
+                if not (in_hand := in_hand - 1):
+                    await asyncio.sleep(0)
                 continue
             intake.caught_up()
             if intake.is_past_last_call or (search and search.has_found()):

@@ -123,7 +123,7 @@ def test_the_samples_place_is_that_during_the_projections(h5):
     assert Read(h5).settings.metadata["stage_y_mm"] == 1.5
 
 
-@pytest.mark.parametrize(("quiet_s", "waits_s"), [(30, 10), (60, 10), (600, 100)])
+@pytest.mark.parametrize(("quiet_s", "waits_s"), [(30, 45), (60, 45), (600, 100)])
 def test_a_whole_file_waits_for_its_theta_but_not_for_all_of_the_silence(h5, quiet_s, waits_s):
     assert GrowingScan(dxchange(h5, PLAN, theta=None), Choices(), {}).rest_s(quiet_s) == waits_s
 

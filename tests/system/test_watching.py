@@ -302,3 +302,46 @@ def test_a_scan_that_another_command_is_following_is_not_cancelled(start_farm, t
         with watch.running():
             watch.until_saved("rock~2", 8)
         assert watch.scans() == {"rock": "acquiring", "rock~2": "acquiring"}
+
+
+def test_a_file_whose_name_a_rerun_has_gets_the_next_name(watch):
+    watch.write("rock.h5", 1)
+    assert watch.once().returncode == 0
+    succeeds("rerun", f"{watch.group}/rock", "rock-2", "--center", 16, "--cluster", watch.farm.file)
+    path = watch.write("rock-2.h5", 2)
+    assert watch.once().returncode == 0 and watch.has_exported(path, "rock-2~2")
+
+
+def test_the_end_of_a_name_chooses_no_format(watch, tmp_path):
+    watch.write("pin.nxs.h5", 1), watch.write("rod.npy.h5", 2), watch.write("0.5mm.h5", 3)
+    assert watch.once("--export", tmp_path / "stacks/{name}").returncode == 0
+    assert {path.parent.name for path in tmp_path.glob("stacks/*/*.tif*")} == {"pin_nxs", "rod_npy", "0.5mm"}
+
+
+def test_a_scan_that_is_begun_keeps_its_lender(watch, tmp_path):
+    for seed in 1, 2:
+        path = watch.write("lender.h5", seed).rename(tmp_path / "lender.h5")
+        succeeds("submit", path, "--scan", f"{watch.group}/{seed}", "--center", 15.5, "--cluster", watch.farm.file)
+    with contextlib.closing(writers.tomoscan(watch.folder / "rock.h5")) as writer:
+        with watch.running("--planned-flats", 4, "--darks-from", f"{watch.group}/1"):
+            list(itertools.islice(writer, 12))
+            watch.until_saved("rock", 8)
+        with watch.running("--planned-flats", 4, "--darks-from", f"{watch.group}/2"):
+            list(itertools.islice(writer, 10))
+            eventually(lambda: watch.saved("rock") > 15 or watch.saved("rock~2"), patience_s=120)
+            list(writer)
+            eventually(lambda: list(watch.out.glob("rock*.h5")), patience_s=120)
+    assert watch.scans() == dict.fromkeys(["1", "2", "rock"], "complete")
+
+
+def test_angles_that_come_20_s_after_the_last_frame_are_not_missed(watch):
+    writer = writers.tomoscan(path := watch.folder / "rock.h5", theta=None)
+    with contextlib.closing(writer), watch.running("--planned-flats", 4, "--quiet-s", 60):
+        list(itertools.islice(writer, 12))
+        watch.until_saved("rock", 8)
+        list(writer)
+        time.sleep(20)
+        with h5py.File(path, "a") as file:
+            file["exchange/theta"] = writers.ANGLES + 1
+        eventually((watch.out / "rock~2.h5").exists, patience_s=120)
+    assert watch.scans() == {"rock": "cancelled", "rock~2": "complete"}

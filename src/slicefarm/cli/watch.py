@@ -1,5 +1,6 @@
 """The command that takes scans from a folder to their exports, unattended."""
 
+import contextlib
 import fnmatch
 import glob
 import hashlib
@@ -81,7 +82,7 @@ class _Exports:
         from slicefarm.export import export_slices_async
         from slicefarm.export.draft import is_export_of
 
-        paths = [template.replace(_NAME, scan.partition("/")[2]) for template in self.templates]
+        paths = [_filled(template, scan.partition("/")[2]) for template in self.templates]
         for out in map(Path, paths):
             if not is_export_of((await client.recipe(scan)).id, self.bits, out):
                 await export_slices_async(client, scan, out, self.bits)
@@ -170,6 +171,17 @@ async def _finish(client: "AsyncClient", scan: str, exports: _Exports) -> str:
     paths = await exports.write(client, scan)
     lines = [f"{scan} is complete, and exported to {' and '.join(paths)}." if paths else f"{scan} is complete."]
     return "\n  Warning: ".join(map(printable, lines + status.warnings))
+
+
+def _filled(template: str, name: str) -> str:
+    """The template alone chooses the format, so a name such as `pin.nxs` must not end it with a suffix."""
+    from slicefarm.export.formats import format_of
+
+    with contextlib.suppress(Problem):
+        if format_of(Path(out := template.replace(_NAME, name))) is format_of(Path(template)):
+            return out
+    has_suffix = Path(out).suffix != Path(template).suffix
+    return template.replace(_NAME, "_".join(name.rsplit(".", 1))) if has_suffix else out
 
 
 def _pattern(template: str) -> str:

@@ -26,6 +26,7 @@ from slicefarm.detector.stream import frames_held
 from slicefarm.detector.submission import send_rounds, vet_frames, when_there_is_room
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import MAX_DEADLINE_S, ScanSettings
+from slicefarm.net.loops import wait_until_set
 from slicefarm.net.tasks import together
 from slicefarm.sources.files import FileScan
 from slicefarm.sources.files.comparison import CHANGED, Guard, differences
@@ -43,6 +44,8 @@ _LOOK_S = 0.25
 _TIMED_S = 0.5
 """The writer is watched for this long, to tell the cluster its rate."""
 _TOLD_AFTER_S = 3
+_SPARE_FRAMES, _SPARE_EVERY_S = 3, 12
+"""While a file may still get its angles, so many more frames are held, and sent in turn so that its scan does not stall."""
 _NO_END = "It does not show whether its scan has ended, so it is sent once it stops changing. See --planned."
 _AFRESH = "submit the file under a new name, without --follow"
 _RETAKEN = "has been taken again, since its first projection is another now. Submit it under a new name."
@@ -100,6 +103,7 @@ class Follower:
         self._quiet_s, self._on_progress, self._path = quiet_s, on_progress, growing.path
         self._reader, self._record, self._keeps_recipe = ThreadPoolExecutor(1), record, keeps_recipe
         self._sent = self._frames = 0
+        self._held, self._put_s = list[tuple[Frame, Pixels]](), time.monotonic()
 
     async def run(self) -> ScanSettings:
         """Returns once every frame is saved."""
@@ -184,32 +188,44 @@ class Follower:
             saved.update(await saved_frames(self._client, self._scan, settings))
             await self._send(planned, [frame for frame in own if frame in saved], but=0)
         await self._reuse.send_frames(self._client, self._scan, settings)
-        last = await self._send(planned, [frame for frame in own if frame not in saved], but=1)
-        if fault := _RETAKEN if self._growing.is_retaken else await self._judge(declared):
+        async with together() as tasks:
+            is_judged, self._put_s = asyncio.Event(), time.monotonic()
+            tasks.create_task(self._send_spares(is_judged))
+            held = 1 + _SPARE_FRAMES * self._growing.may_get_theta
+            await self._send(planned, [frame for frame in own if frame not in saved], but=held)
+            fault = _RETAKEN if self._growing.is_retaken else await self._judge(declared)
+            is_judged.set()
+        if fault:
             if is_unfinished := not saved.issuperset(own):
                 if (await self._client.status(self._scan)).state != "cancelled":
                     await self._record(True)
                 await self._client.cancel(self._scan)
             raise Problem(409, CHANGED, f"{self._path} {fault}{f' {self._scan} is cancelled.' * is_unfinished}")
-        for frame, pixels in last:
-            await self._put(frame, pixels)
+        while self._held:
+            await self._put(*self._held.pop(0))
         return settings
 
-    async def _send(self, planned: FileScan, frames: list[Frame], but: int) -> list[tuple[Frame, Pixels]]:
-        """Each as it turns whole, `but` for so many of the last, which it returns."""
-        wanted, held, still, at_s = dict.fromkeys(frames), [], _Stillness(), 0.0
+    async def _send_spares(self, is_judged: asyncio.Event) -> None:
+        while not is_judged.is_set():
+            if self._held[1:] and time.monotonic() > self._put_s + _SPARE_EVERY_S:
+                await self._put(*self._held.pop(0))
+            await wait_until_set(is_judged, _LOOK_S)
+
+    async def _send(self, planned: FileScan, frames: list[Frame], but: int) -> None:
+        """Each as it turns whole, `but` for so many of the last, which it holds."""
+        wanted, still, at_s = dict.fromkeys(frames), _Stillness(), 0.0
         room = asyncio.Semaphore(frames_held(planned.settings))
         async with together() as sending:
             while wanted and still((len(wanted), self._growing.stamps), at_s) <= self._quiet_s:
                 if self._growing.is_retaken:
-                    return []
+                    return
                 at_s = time.monotonic()
                 whole = self._growing.whole_frames(planned, list(wanted))
                 try:
                     while found := await self._in_thread(functools.partial(next, whole, None)):
                         del wanted[found[0]]
                         if len(wanted) < but:
-                            held.append(found)
+                            self._held.append(found)
                             continue
                         await room.acquire()
                         sending.create_task(self._put(*found)).add_done_callback(lambda _: room.release())
@@ -217,9 +233,10 @@ class Follower:
                     self._reader.submit(whole.close)
                 await asyncio.sleep(_POLL_S * bool(wanted))
         if wanted:
+            while self._held:
+                await self._put(*self._held.pop(0))
             kind, index = next((frame for frame in wanted if frame[0] == "projections"), next(iter(wanted)))
             raise self._stalled(f"It waits for {kind[:-1]} {index}, counted from 0. {self._growing.trouble}")
-        return held
 
     async def _judge(self, declared: ScanSettings) -> str:
         """Why the finished files do not give the scan that was sent, if they do not."""
@@ -255,6 +272,7 @@ class Follower:
         await vet_frames(self._client, source, source.packed, self._reuse, self._growing.choices.trust_angles)
 
     async def _put(self, frame: Frame, pixels: Pixels) -> None:
+        self._put_s = time.monotonic()
         await self._client.put_frame(self._scan, *frame, pixels)
         self._count()
 

@@ -9,11 +9,12 @@ from msgspec import UNSET
 from msgspec.structs import fields, replace
 
 from slicefarm.client import AsyncClient
+from slicefarm.client.reuse import Reuse
 from slicefarm.detector.schedule import Frame, frames_of
 from slicefarm.model.blanks import without_notes_on_blanks
 from slicefarm.model.errors import Problem
 from slicefarm.model.processing import SETTINGS, given
-from slicefarm.model.recipe import Recipe
+from slicefarm.model.recipe import Recipe, lent_note
 from slicefarm.model.scan import ScanSettings
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.plans import NO_MATTER, unlike
@@ -34,6 +35,17 @@ def with_recipe_of(begun: Recipe, own: ScanSettings, choices: Choices) -> ScanSe
     with contextlib.suppress(Problem):
         return replace(own, **theirs | ({"center": None} if begun.search and "center" in unsaid else {}))
     return own
+
+
+def lenders_of(begun: Recipe, today: Reuse) -> Reuse:
+    """In place of today's. Whether flats or darks are lent at all decides how the file is read, so that stays."""
+
+    def lender(what: str) -> str | None:
+        notes = (note for note in begun.settings.notes if note.startswith(lent_note(what)))
+        return next((note.removeprefix(lent_note(what)).removesuffix(".") for note in notes), None)
+
+    frames = {f"{kind}_from": lender(kind) or name for kind, name in today.lenders.items()}
+    return Reuse(center_from=lender("centre"), **frames)
 
 
 def declarations(

@@ -23,6 +23,7 @@ from slicefarm.blobs.protocol import Link
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
 from slicefarm.detector.following import Follower, half_retaken
+from slicefarm.detector.joining import lenders_of
 from slicefarm.detector.schedule import Frame, frames_of
 from slicefarm.detector.submission import reuse_for
 from slicefarm.detector.watching import Needs, Phase
@@ -152,7 +153,18 @@ class Unattended:
         async def record(gives_up: bool) -> None:
             await self._write_note(scan, _GIVEN_UP if gives_up else _FOLLOWED)
 
-        reuse = await reuse_for(self._client, scan, self._reuse)
+        try:
+            lenders = lenders_of(await self._client.recipe(scan), self._reuse)
+        except Problem as problem:
+            if problem.code != _FREE:
+                raise
+            lenders = self._reuse
+        try:
+            reuse = await reuse_for(self._client, scan, lenders)
+        except Problem as problem:  # Its lender is gone or out of this token's reach, so it may not be carried on.
+            if lenders == self._reuse or problem.status == 503:
+                raise
+            reuse = await reuse_for(self._client, scan, self._reuse)
         growing = GrowingScan(self._growing.path, self._growing.choices, self._growing.planned)
         return Follower(self._client, scan, growing, reuse, self._quiet_s, record=record, keeps_recipe=True)
 
@@ -161,6 +173,8 @@ class Unattended:
             scan = self._name + f"~{number}" * (number > 1)
             try:
                 state: str = (await self._client.status(scan)).state
+                if (await self._client.recipe(scan)).origin:  # A re-run has no frames of its own.
+                    continue
             except Problem as problem:
                 if (state := problem.code) not in (_FREE, _DELETED):
                     raise

@@ -41,8 +41,8 @@ _Whole = Callable[[FrameKind, int], Frame | None]
 """Gives a frame of the files, if it is whole."""
 _FIRST: Slot = "projections", 0
 _OPEN = "Its writer has not closed it."
-_THETA_S, _THETA_SHARE = 10, 1 / 6
-"""tomoscan adds its angles as soon as it has closed the file. A longer `quiet_s` allows for a slower writer."""
+_THETA_S, _THETA_SHARE = 45, 1 / 6
+"""Angles may be added to a closed file. They get most of the usual deadline, or more with a long `quiet_s`."""
 _SHORT = "It has fewer frames than were planned."
 
 
@@ -110,6 +110,8 @@ class GrowingScan:
         """Of the frames that `whole_frames` has given."""
         self.is_retaken = False
         """The first projection is no longer the one that was given. No more frames are given then."""
+        self.may_get_theta = False
+        """Its plan came from rotation settings, and a list of angles may yet replace them."""
         self._reached = Stamps()
 
     @contextlib.contextmanager
@@ -136,6 +138,7 @@ class GrowingScan:
                 count = self._planned_projections(look)
                 may_follow = look.has_a_writer or (is_dir(self.path) and not self._is_being_overwritten(look))
                 if count and may_follow and (plan := self._plan(look, count)):
+                    self.may_get_theta = self._may_get_theta(look)
                     return Survey(plan, there := reach(look.frames("projections")), there < count)
                 is_open, is_short = look.has_a_writer, count and self._is_short(look, count)
         except Problem:

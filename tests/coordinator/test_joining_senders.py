@@ -2,13 +2,16 @@
 
 from unittest.mock import patch
 
+import msgspec
 import pytest
 from aiohttp.test_utils import make_mocked_request
 
-from slicefarm.coordinator.api import public
+from slicefarm.coordinator.api import internal, public
 from slicefarm.model.joining import hold_s
 from slicefarm.model.messages.stores import Conflict
-from tests.coordinator.stage import Stage, record_frames, settings
+from slicefarm.model.messages.work import Result
+from slicefarm.model.records import Record, ScanKeys
+from tests.coordinator.stage import ENGINE, HOLDERS, Stage, record_frames, settings
 from tests.coordinator.terms import next_term
 from tests.coordinator.test_blocks import projections
 
@@ -26,13 +29,13 @@ async def test_the_status_then_counts_the_frames_that_no_store_has_reported_yet(
 
 
 class Joined:
-    """A scan that had ten of its thirty projections when a sender joined it."""
+    """A scan that had some of its thirty projections when a sender joined it."""
 
-    def __init__(self):
+    def __init__(self, projections=10):
         self.stage = Stage()
         self.scan = self.stage.accept("g/a", settings(2, 16, 30))
         self.stage.save(self.scan, [slot for slot in self.scan.unsaved if not slot.startswith("projections")])
-        self.adds(10)
+        self.adds(projections)
         self.stage.wait(2)
         self.joins()
 
@@ -93,7 +96,7 @@ def test_a_paused_sender_goes_on_after_a_retake_that_added_nothing():
 
 def test_refusals_of_the_joiners_own_frames_or_from_before_it_show_nothing():
     (story := Joined()).adds(20)
-    story.is_refused(12, 13)
+    story.is_refused(12, 13, 15)
     story.is_refused(0, 1, ago_s=3)
     assert not story.has_failed()
 
@@ -111,6 +114,49 @@ def test_a_new_leader_knows_of_the_join(refused):
     if refused == "after":
         story.is_refused(9)
     assert story.has_failed() == (refused != "never")
+
+
+def test_two_acquisitions_that_opened_an_empty_scan_do_not_complete_it():
+    (story := Joined(0)).adds(30)
+    at = {"first": story.stage.farm.unix_s}
+    story.stage.farm.joins.frame_refused(Conflict(story.scan.id, "projections/15", at, is_anothers=True))
+    assert story.has_failed()
+
+
+@pytest.mark.parametrize(
+    ("before", "refused", "fails"),
+    [(30, [14, 15], True), (10, range(10), True), (30, [14], False), (10, [3, 4], False), (30, [3, 4, 20], False)],
+    ids=["they meet", "they race", "one retake", "two early retakes", "scattered retakes"],
+)
+def test_senders_that_say_nothing_of_themselves_show_by_a_run_of_refusals(before, refused, fails):
+    (story := Joined(0)).adds(before)
+    story.is_refused(*refused)
+    story.adds(30)
+    assert story.has_failed() == fails
+
+
+def test_senders_of_shares_that_say_so_do_not_wait():
+    scan = (stage := Stage()).accept("g/a", settings(2, 16, 30))
+    stage.farm.joins.sender_joined(scan, is_share=True)
+    stage.save(scan)
+    assert not stage.farm.joins.holds_back(scan)
+
+
+@pytest.mark.parametrize(("ago_s", "slices"), [(0, 0), (5, 1)])
+async def test_a_refusal_that_no_store_reports_is_found_in_the_ledger(ago_s, slices):
+    (story := Joined()).adds(20)
+    record_frames((stage := story.stage).ledger, story.scan.id, story.scan.records)
+    stage.settle()
+    async with next_term(stage) as term:
+        term.read_clock()
+        scan, at = term.farm.catalog.open[story.scan.id], term.farm.clocks.own_at(term.farm.unix_s - ago_s)
+        conflict = msgspec.msgpack.encode(Conflict(scan.id, "projections/9", at))
+        await term.ledger.transact(put={ScanKeys(scan.id).refused + "9": conflict})
+        with patch.object(term, "read_clock"):
+            stage.wait(2)
+            result = Result("w0", scan.id, 0, record=Record("d", HOLDERS), inputs=scan.inputs, engine=ENGINE)
+            await internal.hear_results(term, [result])
+        assert scan.final_slices == slices
 
 
 def test_the_wait_leaves_most_of_the_deadline():

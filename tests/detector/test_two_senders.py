@@ -163,3 +163,50 @@ async def test_a_stray_client_of_0_9_fails_no_scan(cluster_file):
             assert await send(stray, scan, File(FRAMES), PROJECTIONS[:4], all_at_once, SLOW) == {"conflict"}
         await one_by_one(lambda it: first.put_frame(scan, *it, read_frame(File(), *it)), FRAMES[80:])
         assert await ending(first, scan) == ("complete", 2)
+
+
+@pytest.mark.parametrize(("manner", "step"), [(one_by_one, 1), (one_by_one, -1), (all_at_once, 1)])
+async def test_a_retake_by_the_client_of_0_9_gives_no_slice(cluster_file, manner, step):
+    async with begun(cluster_file, FRAMES[:80], SLOW) as (first, scan), AsyncClient.from_file(cluster_file) as old:
+        with patch.object(Sender, "put", lambda self, kind, index, send: send({})):
+            assert await send(old, scan, File(FRAMES), FRAMES[::step], manner, SLOW) == {"conflict"}
+        assert await ending(first, scan) == ("failed", 0)
+
+
+@pytest.mark.parametrize("fps", [0.5, 100])
+@pytest.mark.parametrize(("manner", "step"), [(one_by_one, -1), (all_at_once, 1)])
+async def test_two_acquisitions_that_opened_an_empty_scan_give_no_slice(cluster_file, manner, step, fps):
+    async def put(frame):
+        with contextlib.suppress(Problem):
+            await second.put_frame(scan, *frame, read_frame(File(FRAMES), *frame))
+
+    settings = SETTINGS.changed({"fps": fps})
+    async with begun(cluster_file, [], settings) as (first, scan), AsyncClient.from_file(cluster_file) as second:
+        await second.open(scan, settings)
+        await all_at_once(lambda it: first.put_frame(scan, *it, read_frame(File(), *it)), FRAMES[:80])
+        await manner(put, PROJECTIONS[::step])
+        assert await ending(first, scan) == ("failed", 0)
+
+
+async def test_one_that_opened_it_empty_and_got_nothing_in_fails_no_scan(cluster_file):
+    async with begun(cluster_file, [], SLOW) as (first, scan), AsyncClient.from_file(cluster_file) as second:
+        await second.open(scan, SLOW)
+        await all_at_once(lambda it: first.put_frame(scan, *it, read_frame(File(), *it)), FRAMES[:80])
+        puts = [second.put_frame(scan, *it, read_frame(File(FRAMES), *it)) for it in PROJECTIONS[:20]]
+        assert {each.code for each in await asyncio.gather(*puts, return_exceptions=True)} == {"conflict"}
+        await all_at_once(lambda it: first.put_frame(scan, *it, read_frame(File(), *it)), FRAMES[80:])
+        assert await ending(first, scan) == ("complete", 2)
+
+
+@pytest.mark.parametrize("fps", [0.5, 100])
+@pytest.mark.parametrize("they_meet", [True, False])
+def test_two_acquisitions_at_once_over_plain_http_give_no_slice(farm, they_meet, fps):
+    farm.open(scan := random_scan(angles=20, fps=fps))
+    farm.ask("PUT", scan_path(scan.name), json=scan.settings)
+    for turn in range(11 if they_meet else 20):
+        for take in (turn % 2, 1 - turn % 2):
+            index = 19 - turn if take and they_meet else turn
+            pixels = (scan.frames["projections"][index] + take).tobytes()
+            farm.ask("PUT", f"{scan_path(scan.name)}/projections/{index}", farm.ingest, data=pixels)
+    farm.wait(scan, "failed")
+    assert farm.status(scan)["final_slices"] == 0

@@ -6,6 +6,7 @@ those that would do harm, and adds nothing once one is refused.
 """
 
 import asyncio
+import contextlib
 import math
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping
@@ -13,6 +14,7 @@ from collections.abc import Awaitable, Callable, Mapping
 from slicefarm.model.errors import Problem
 from slicefarm.model.joining import MIXES_HEADER, hold_s
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
+from slicefarm.net.loops import Bell
 
 _Send = Callable[[Mapping[str, str]], Awaitable[None]]
 """It takes further headers."""
@@ -36,6 +38,8 @@ class Sender:
         self._hold_s = hold_s(settings)
         self._ahead = set[asyncio.Event]()
         """The calls that a held frame waits for."""
+        self._has_added, self._under_way, self._answered = False, 0, Bell()
+        """Whether a projection has been acknowledged, and how many frames await their answers."""
 
     async def put(self, kind: FrameKind, index: int, send: _Send) -> None:
         """A frame that could complete what another sender began is held, in case a later call meets that one's."""
@@ -71,21 +75,40 @@ class Sender:
             async with self._trying:
                 if kind in self._untried:
                     try:
-                        return await self._send(kind, index, send, is_first=True)
+                        return await self._send(kind, index, send)
                     finally:
                         self._untried.remove(kind)
         return await self._send(kind, index, send)
 
-    async def _send(self, kind: FrameKind, index: int, send: _Send, is_first: bool = False) -> None:
+    async def _send(self, kind: FrameKind, index: int, send: _Send) -> None:
         if self._disputed and (kind, index) not in self._disputed:
             why = f"{self._scan!r} holds another acquisition: its {slot(*min(self._disputed))} is not this sender's."
             raise Problem(409, "conflict", f"{why} Send this one under a new name.")
         word, bit = divmod(int(index), _WORD_BITS)
+        mixes = self._has_added and not self._acknowledged[kind, word] >> bit & 1
         try:
-            await send({MIXES_HEADER: "0" if is_first or self._acknowledged[kind, word] >> bit & 1 else "1"})
+            await self._request(send, mixes)
         except Problem as problem:
             if problem.code == "conflict" and not self._acknowledged[kind, word] >> bit & 1:
                 self._disputed.add((kind, index))
+                if kind == "projections" and not mixes:
+                    await self._own_up(send)
             raise
         self._acknowledged[kind, word] |= 1 << bit
+        self._has_added |= kind == "projections"
         self._disputed.discard((kind, index))
+
+    async def _request(self, send: _Send, mixes: bool) -> None:
+        self._under_way += 1
+        try:
+            await send({MIXES_HEADER: "1" if mixes else "0"})
+        finally:
+            self._under_way -= 1
+            self._answered.ring()
+
+    async def _own_up(self, send: _Send) -> None:
+        """A refused projection is sent again if others got in beside it, so that the cluster knows of the mixture."""
+        await self._answered.until(lambda: self._has_added or not self._under_way or None)
+        if self._has_added:
+            with contextlib.suppress(Problem):
+                await self._request(send, mixes=True)

@@ -77,7 +77,7 @@ async def open_and_stream(
     two seeds that race, one loses there.
     """
     await asyncio.sleep(start_at - OPENING_LEAD_S - time.time())
-    if not await client.open(scan, settings) and read_any:
+    if not await client.open(scan, settings, is_share=True) and read_any:
         for kind, index in (await saved_frames(client, scan, settings))[-1:]:
             await client.put_frame(scan, kind, index, read_any(kind, index))
     if read_any:

@@ -1,9 +1,13 @@
-"""What senders, stores and the leader agree on, about a scan that a sender joins when it has frames already."""
+"""What senders, stores and the leader agree on, about a scan that a sender joins."""
 
 from slicefarm.model.scan import ScanSettings
 
 MIXES_HEADER = "Slicefarm-Mixes"
-"""1 if a conflict would show that this sender has added to another acquisition's scan, and 0 if it would not."""
+"""1 if a conflict would show that this sender has added to another acquisition's scan, and 0 if it would not.
+
+A sender that opens a scan with 0 knows that the scan's other senders have the same acquisition."""
+REFUSED_RUN = 8
+"""A sender may retake a frame of its own. Other pixels for so many in a row are another acquisition's."""
 _LEAST_HOLD_S, _MOST_HOLD_S, _HELD_INTERVALS = 1.0, 10.0, 3
 
 

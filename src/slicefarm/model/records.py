@@ -19,6 +19,7 @@ data/ID/origin                for a re-run, the `Origin` of its frames
 data/ID/search                the `CenterSearch`, written once, if it was declared without a centre
 data/ID/checks                the latest `RowCheck` of each row that is checked
 data/ID/open                  exists for as long as frames may be saved
+data/ID/refused/              the latest few `Conflict`s, which stores write while it is open
 data/ID/course                for a series, its `Course`; for one of its segments, the numbers that it covers
 data/ID/whole/SEGMENT         exists once a series has all the projections of that segment
 data/ID/records/              its `RecordSet`, which says that a frame is saved or that a slice is published
@@ -212,6 +213,7 @@ class ScanKeys:
         self.checks = self.everything + "checks"
         self.course = self.everything + "course"
         self.open = self.everything + "open"
+        self.refused = self.everything + "refused/"
         self.manifest = self.everything + "manifest"
         self.spare = f"spares/{scan_id}/"
         """It outlasts `everything`."""

@@ -197,6 +197,10 @@ class Convoy(Request):
         self.transport, self.handling = _Callers(members), asyncio.current_task()
         self._members, self.answers = members, list[tuple[int, Bytes]]()
 
+    @property
+    def connections(self) -> list[Connection]:
+        return [member.connection for member in self._members]
+
     def answer_each(self, statuses: list[int], bodies: list[Bytes]) -> "Pieces":
         """The bodies are JSON, and problem documents for refusals."""
         self[STATUSES], self.answers = statuses, [*zip(statuses, bodies, strict=True)]

@@ -94,7 +94,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
             disk.version = lambda: stores.handshake.version
             writer = CopyWriter(node, disk, stores, Drains(ledger.transact, config.membership.change), write_pool)
             intake = Intake(config, node, stores, ledger, writer, committer.commit, Meter(free), cores_of(node))
-            intake.ingest.on_conflict = outbox.frame_refused
+            intake.ingest.conflicts.outbox = outbox
             parts = PartService(node.name, disk, writer, intake.receiver, stores)
             deletions = Deletions(ledger, intake.ingest.name_of)
             readers = ReaderService(

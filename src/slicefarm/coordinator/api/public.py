@@ -32,6 +32,7 @@ from slicefarm.coordinator.upkeep.rebuilder import catch_up, rebuild
 from slicefarm.model.api import Publications, ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.health import Retirement
+from slicefarm.model.joining import MIXES_HEADER
 from slicefarm.model.old_formats import (
     has_stale_summary,
 )
@@ -82,7 +83,7 @@ async def put_scan(term: Term, request: web.Request) -> web.Response:
     elif not dry_run:  # A sender that joins must learn how many frames there are.
         await term.look_for_frames(scan)
         term.read_clock()
-        farm.joins.sender_joined(scan)
+        farm.joins.sender_joined(scan, is_share=request.headers.get(MIXES_HEADER) == "0")
     entry = farm.catalog.entry(name)
     accepted = farm.placing.ingest(farm.catalog.in_memory(entry.header.id) if entry else None)
     return json_response(replace(accepted, expected_tail_s=tail_s), 201 if new else 200)

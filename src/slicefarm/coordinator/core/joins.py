@@ -15,13 +15,15 @@ from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.stored import Stored
-from slicefarm.model.joining import hold_s
+from slicefarm.model.clocks import Clocks
+from slicefarm.model.joining import REFUSED_RUN, hold_s
 from slicefarm.model.messages.stores import Conflict
 
 _MIXED = (
     "It may hold two acquisitions: after a sender had joined it, other pixels came for its earlier projections. "
     "Send each acquisition under a name of its own. If the saved frames are all of one, re-run it."
 )
+_MOST_REFUSED = 4096
 
 
 @dataclass
@@ -33,39 +35,70 @@ class _Join:
     """By the term's clock."""
     lacking: bytes = b""
     """Empty if that is not known."""
-    refused: set[str] = field(default_factory=set)
-    """Up to two earlier projections, for which other pixels have come since."""
+    refused: set[int] = field(default_factory=set)
+    """Up to two projections of another sender, for which other pixels have come since."""
+    retaken: set[int] = field(default_factory=set)
+    """Other refused projections. Their senders may have saved the first pixels too."""
+    has_long_run: bool = False
+    is_one_run: bool = False
+    """Two acquisitions differ in every frame, so their refusals lie close together. A short run counts as one."""
     refused_s: float = -math.inf
+    """By the term's clock."""
     is_suspect: bool = False
 
-    def had(self, scan: Queued, slot: str) -> bool:
-        index = int(slot.partition("/")[2])
-        if not isinstance(scan, Scan):
+    @property
+    def refusals(self) -> int:
+        return max(len(self.refused), 2 * self.has_long_run, self.is_one_run)
+
+    def note(self, scan: Queued, conflict: Conflict, at_s: float) -> None:
+        if counts := conflict.is_anothers or self._had(scan, conflict.index):
+            self.refused = {min(self.refused | {conflict.index}), max(self.refused | {conflict.index})}
+        else:
+            if len(self.retaken) == _MOST_REFUSED:
+                self.retaken.clear()
+            self.retaken.add(conflict.index)
+            near = self.retaken.intersection(range(conflict.index - REFUSED_RUN, conflict.index + REFUSED_RUN + 1))
+            self.is_one_run = 1 < len(self.retaken) == len(near) == max(near) - min(near) + 1
+            self.has_long_run |= len(near) >= REFUSED_RUN
+            counts = self.is_one_run or self.has_long_run
+        if counts:
+            self.refused_s = max(self.refused_s, at_s)
+
+    def _had(self, scan: Queued, index: int) -> bool:
+        if not (isinstance(scan, Scan) and self.projections):
             return index < self.projections
         return not (self.lacking and self.lacking[scan.settings.position("projections", index)])
 
 
 class Joins:
-    def __init__(self, catalog: Catalog, fleet: Fleet, term: str, unix_s: Callable[[], float]) -> None:
-        self._catalog, self._fleet, self._term, self._unix_s = catalog, fleet, term, unix_s
+    def __init__(self, catalog: Catalog, fleet: Fleet, clocks: Clocks, unix_s: Callable[[], float]) -> None:
+        self._catalog, self._fleet, self._clocks, self._unix_s = catalog, fleet, clocks, unix_s
         self._latest: MutableMapping[Queued, _Join] = WeakKeyDictionary()
 
-    def sender_joined(self, scan: Stored) -> None:
-        """The shell has looked for unseen frames."""
-        if isinstance(scan, Queued) and scan.unsaved and scan.saved_projections and not scan.header.ended:
+    def sender_joined(self, scan: Stored, is_share: bool = False) -> None:
+        """The shell has looked for unseen frames. A sender of one share cannot vouch for those that are saved."""
+        if (
+            isinstance(scan, Queued)
+            and scan.unsaved
+            and not scan.header.ended
+            and (scan.saved_projections or not is_share)
+        ):
             self._judge(scan, is_last_chance=True)
             lacking = bytes(scan.unsaved.lacking) if isinstance(scan, Scan) else b""
             self._latest[scan] = _Join(scan.saved_projections, self._unix_s(), lacking)
             self._record(scan, scan.saved_projections, scan.failures.verdict == _MIXED)
 
     def frame_refused(self, conflict: Conflict) -> None:
+        """It may be told late, out of order and more than once."""
         scan = self._catalog.in_memory(conflict.scan_id)
-        if not (isinstance(scan, Queued) and (join := self._join_of(scan))):
-            return
-        is_anothers = conflict.is_anothers or join.had(scan, conflict.slot)
-        if is_anothers and conflict.at.get(self._term, -math.inf) >= join.at_s:
-            join.refused, join.refused_s = {min(join.refused, default=conflict.slot), conflict.slot}, self._fleet.now_s
+        at_s = self._unix_s() - (self._clocks.since(conflict.at, self._unix_s()) or 0)
+        if isinstance(scan, Queued) and (join := self._join_of(scan)) and at_s >= join.at_s:
+            join.note(scan, conflict, at_s)
             self._judge(scan)
+
+    def is_last_look_due(self, scan: Scan) -> bool:
+        """Before its first slice, the shell must read the refusals that no store has reported."""
+        return not scan.final_slices and bool(self._adding(scan.queued)) and not self.holds_back(scan)
 
     def time_passed(self) -> None:
         for scan in self._catalog.active():
@@ -99,8 +132,12 @@ class Joins:
         """If frames go on long after a single refusal, its sender has given up, and they are the earlier sender's."""
         if not (join := self._adding(scan)):
             return
-        near_s, is_repeated = hold_s(scan.declared), len(join.refused) > 1
-        join.is_suspect = abs(scan.silent_since_s - join.refused_s) < near_s and (is_repeated or isinstance(scan, Scan))
+        near_s, is_repeated, now_s = hold_s(scan.declared), join.refusals > 1, self._unix_s()
+        added_ago_s = [self._fleet.now_s - scan.silent_since_s]
+        if isinstance(scan, Scan) and join.refusals:  # Its last frame may have been heard of late.
+            added_ago_s += scan.last_frame.ago_s(self._clocks, now_s)
+        is_near = any(abs(now_s - ago_s - join.refused_s) < near_s for ago_s in added_ago_s)
+        join.is_suspect = is_near and join.refusals > (0 if isinstance(scan, Scan) else 1)
         if join.is_suspect and (is_repeated or is_last_chance or self._fleet.now_s - scan.silent_since_s >= near_s):
             scan.failures.verdict = _MIXED
         self._record(scan, join.projections, join.is_suspect or scan.failures.verdict == _MIXED)

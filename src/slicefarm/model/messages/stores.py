@@ -32,6 +32,10 @@ class Conflict(msgspec.Struct, frozen=True, array_like=True):
     is_anothers: bool = False
     """Its sender says that the saved one is not its own."""
 
+    @property
+    def index(self) -> int:
+        return int(self.slot.partition("/")[2])
+
 
 class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     name: str

@@ -67,8 +67,8 @@ class Outbox:
         if scan_id not in self.unhurried:
             self.has_news.set()
 
-    def frame_refused(self, scan_id: str, slot: str, is_anothers: bool) -> None:
-        self.conflicts.append(Conflict(scan_id, slot, self.now(), is_anothers))
+    def frames_refused(self, conflicts: list[Conflict]) -> None:
+        self.conflicts += conflicts
         self.has_news.set()
 
     def take_saved(self) -> list[SavedFrames]:

@@ -13,10 +13,9 @@ from aiohttp import web
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import ManifestReader
-from slicefarm.blobs.sending import AS_STORED, Frame
+from slicefarm.blobs.sending import Frame
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
-from slicefarm.model.joining import MIXES_HEADER
 from slicefarm.model.measured import ANGLES_HEADER, angles_in
 from slicefarm.model.old_formats import (
     decode_header,
@@ -31,6 +30,7 @@ from slicefarm.net.front import Convoy, Pieces, Request, route
 from slicefarm.net.server import SCAN_PATH, parse, problem_response, requested_scan, require_still_in_force
 from slicefarm.net.threads import Threads
 from slicefarm.store.measuring.tally import Tally
+from slicefarm.store.receiving.conflicts import Conflicts
 from slicefarm.store.receiving.frames import Layout
 from slicefarm.store.receiving.gate import Turn
 from slicefarm.store.receiving.lanes import Lanes
@@ -67,8 +67,7 @@ class Ingest:
         self._packers, self._tally = packers, tally
         self._scans: OrderedDict[str, _Scan] = OrderedDict()
         self._meetings: dict[str, asyncio.Task[_Scan | Problem]] = {}
-        self.on_conflict: Callable[[str, str, bool], object] = lambda scan_id, slot, is_anothers: None
-        """For a projection of what may be a second acquisition."""
+        self.conflicts = Conflicts(ledger)
 
     def routes(self) -> list[web.RouteDef]:
         return [route("PUT", SCAN_PATH + "/{kind}/{index}", self._put_frames)]
@@ -150,11 +149,12 @@ class Ingest:
         if phase not in ("active", "stalled"):
             self._forget(name)
 
-        for slot, digest in zip(slots, digests, strict=True) if kind == "projections" else ():
-            if slot in records and records[slot].digest != digest:
-                is_old_client = request.headers.get("Content-Encoding") == AS_STORED  # It compares by resending.
-                if (mixes := request.headers.get(MIXES_HEADER, "0" * is_old_client)) != "0":
-                    self.on_conflict(header.id, slot, mixes == "1")
+        if kind == "projections" and saved.scan_is_open:
+            callers = request.connections if isinstance(request, Convoy) else [request.connection] * len(slots)
+            each = [(it, slot, own) for it, slot, own in zip(callers, slots, digests, strict=True) if slot in records]
+            adding = (it for it, slot, own in each if slot in saved.created and records[slot].digest == own)
+            refused = [(it, slot) for it, slot, own in each if records[slot].digest != own]
+            await self.conflicts.note(header.id, request.headers, adding, refused)
 
         def verdict(slot: str, digest: str, angle_deg: float | None) -> tuple[int, Any]:
             try:

@@ -10,6 +10,8 @@ from msgspec.structs import replace
 from slicefarm.bridges import bridge as running
 from slicefarm.bridges import spool
 from slicefarm.bridges.choices import Choices
+from slicefarm.bridges.dectris.leading import superseded
+from slicefarm.bridges.dectris.memory import Part, SeriesOptions
 from slicefarm.client import AsyncClient
 from slicefarm.net.loops import run_together
 from tests.bridges.beamline import Beamline
@@ -140,3 +142,9 @@ def test_a_scan_that_may_have_the_next_ones_flats_is_named(between, is_doubted):
     assembly = Detector("fpf", counts={"flats": 2}).take(f"f f pp {between} pp").assembly
     doubts = [remark.text.split(":")[0] for remark in assembly.remarks if remark.is_loss]
     assert doubts == [assembly.scans[0].name] * is_doubted
+
+
+@pytest.mark.parametrize(("lengths", "replaced"), [((20, 10), [0]), ((10, 10), []), ((5, 20, 10), [0, 1]), ((30,), [])])
+def test_earlier_flats_stay_only_if_they_fit_beside_the_retake(lengths, replaced):
+    waiting = [Part("flats", number, "", list(range(length))) for number, length in enumerate(lengths)]
+    assert [part.series_id for part in superseded(waiting, SeriesOptions(counts={"flats": 20}))] == replaced

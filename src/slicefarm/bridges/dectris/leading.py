@@ -12,13 +12,14 @@ _MOST_UNMARKED = 16
 
 
 def superseded(waiting: list[Part], given: SeriesOptions) -> list[Part]:
-    """The latest marked series of each kind stays, and earlier ones only as far as they make up the given count."""
+    """The latest marked series of each kind stays, and earlier ones only as far as they fit in the given count."""
     room: dict[FrameKind | None, int] = {None: _MOST_UNMARKED}
     room.update({kind: given.counts.get(kind, 1) for kind in FRAME_KINDS})
-    spare = list[Part]()
+    spare, seen = list[Part](), set[FrameKind | None]()
     for part in reversed(waiting):
-        spare += [] if room[part.kind] > 0 else [part]
         room[part.kind] -= len(part.ids) if part.kind else 1
+        spare += [part] if part.kind in seen and room[part.kind] < 0 else []
+        seen.add(part.kind)
     return spare[::-1]
 
 

@@ -203,6 +203,7 @@ async def test_one_that_opened_it_empty_and_got_nothing_in_fails_no_scan(cluster
 def test_two_acquisitions_at_once_over_plain_http_give_no_slice(farm, they_meet, fps):
     farm.open(scan := random_scan(angles=20, fps=fps))
     farm.ask("PUT", scan_path(scan.name), json=scan.settings)
+    farm.send(scan, [slot for slot in scan.slots if slot[0] != "projections"])
     for turn in range(11 if they_meet else 20):
         for take in (turn % 2, 1 - turn % 2):
             index = 19 - turn if take and they_meet else turn

@@ -45,7 +45,7 @@ _TIMED_S = 0.5
 """The writer is watched for this long, to tell the cluster its rate."""
 _TOLD_AFTER_S = 3
 _SPARE_FRAMES, _SPARE_EVERY_S = 3, 12
-"""While a file may still get its angles, so many more frames are held, and sent in turn so that its scan does not stall."""
+"""While a file may still get its angles, so many more frames are held, and sent in turn to prevent a stall."""
 _NO_END = "It does not show whether its scan has ended, so it is sent once it stops changing. See --planned."
 _AFRESH = "submit the file under a new name, without --follow"
 _RETAKEN = "has been taken again, since its first projection is another now. Submit it under a new name."

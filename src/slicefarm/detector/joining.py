@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Iterator, Mapping
+from typing import Literal
 
 from msgspec import UNSET
 from msgspec.structs import fields, replace
@@ -15,7 +16,7 @@ from slicefarm.model.blanks import without_notes_on_blanks
 from slicefarm.model.errors import Problem
 from slicefarm.model.processing import SETTINGS, given
 from slicefarm.model.recipe import Recipe, lent_note
-from slicefarm.model.scan import ScanSettings
+from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.plans import NO_MATTER, unlike
 
@@ -40,7 +41,7 @@ def with_recipe_of(begun: Recipe, own: ScanSettings, choices: Choices) -> ScanSe
 def lenders_of(begun: Recipe, today: Reuse) -> Reuse:
     """In place of today's. Whether flats or darks are lent at all decides how the file is read, so that stays."""
 
-    def lender(what: str) -> str | None:
+    def lender(what: FrameKind | Literal["centre"]) -> str | None:
         notes = (note for note in begun.settings.notes if note.startswith(lent_note(what)))
         return next((note.removeprefix(lent_note(what)).removesuffix(".") for note in notes), None)
 

@@ -8,6 +8,8 @@ MIXES_HEADER = "Slicefarm-Mixes"
 A sender that opens a scan with 0 knows that the scan's other senders have the same acquisition."""
 REFUSED_RUN = 8
 """A sender may retake a frame of its own. Other pixels for so many in a row are another acquisition's."""
+NOTED_REFUSALS = 2 * REFUSED_RUN
+"""The ledger has so many places for each scan's."""
 _LEAST_HOLD_S, _MOST_HOLD_S, _HELD_INTERVALS = 1.0, 10.0, 3
 
 

@@ -1,5 +1,6 @@
 """What the leading coordinator answers to stores and workers."""
 
+import contextlib
 import itertools
 from collections.abc import Awaitable, Callable
 from typing import Any
@@ -66,7 +67,8 @@ async def _look_for_conflicts(term: Term, scan_id: str) -> None:
     found = await term.ledger.read_prefix(ScanKeys(scan_id).refused)
     term.read_clock()
     for value in found.values():
-        term.farm.joins.frame_refused(msgspec.msgpack.decode(value, type=Conflict))
+        with contextlib.suppress(ValueError, IndexError):  # A store wrote it.
+            term.farm.joins.frame_refused(msgspec.msgpack.decode(value, type=Conflict))
 
 
 async def hear_search(term: Term, searched: Searched) -> None:

@@ -141,7 +141,7 @@ class Farm:
             clock,
         )
         self.frames = Frames(self.segments, self.volumes, catalog, fleet, leasing, audits, self.clocks, clock)
-        self.joins = Joins(catalog, fleet, term, clock)
+        self.joins = Joins(catalog, fleet, self.clocks, clock)
         self.publishing = Publishing(
             catalog,
             fleet,

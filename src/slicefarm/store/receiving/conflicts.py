@@ -12,7 +12,8 @@ import msgspec
 
 from slicefarm.blobs.sending import AS_STORED
 from slicefarm.ledger.client import Ledger
-from slicefarm.model.joining import MIXES_HEADER, REFUSED_RUN
+from slicefarm.model.errors import Problem
+from slicefarm.model.joining import MIXES_HEADER, NOTED_REFUSALS, REFUSED_RUN
 from slicefarm.model.messages.stores import Conflict
 from slicefarm.model.records import OPEN, ScanKeys
 from slicefarm.net.connections import Connection
@@ -58,8 +59,12 @@ class Conflicts:
         if conflicts:
             self.outbox.frames_refused(conflicts)
             keys = ScanKeys(scan_id)
-            put = {f"{keys.refused}{it.index % (2 * REFUSED_RUN)}": msgspec.msgpack.encode(it) for it in conflicts}
-            await self._ledger.transact(expect={keys.open: OPEN}, put=put)
+            put = {f"{keys.refused}{it.index % NOTED_REFUSALS}": msgspec.msgpack.encode(it) for it in conflicts}
+            try:
+                await self._ledger.transact(expect={keys.open: OPEN}, put=put)
+            except Problem as problem:
+                if problem.status != 403:  # A ledger of 0.9.0 takes no such note.
+                    raise
 
     def _old_client(self, connection: Connection, scan_id: str) -> _OldClient:
         if not (client := self._old_clients.get(connection)) or client.scan_id != scan_id:

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.bridges.pva.numbering import Tick
-from slicefarm.bridges.pva.pace import STEEPEST, is_one_tick
+from slicefarm.bridges.pva.pace import STEEPEST, is_one_tick, stops_for_each
 
 _Times = NDArray[np.float64]
 """Two rows: positions, and by how many periods each frame is behind an even beat."""
@@ -88,7 +88,7 @@ class Jumps:
         around = self._intervals_s(at - 2, at + 3)
         if _is_a_ramp(around) or _is_a_ramp(around[::-1]):
             return
-        if _may_step(self._times(), position):
+        if _may_step(self._times(), position) and not stops_for_each(self._intervals_s(1, len(self._ticks))):
             self.doubted = position
 
     def _times(self) -> _Times:

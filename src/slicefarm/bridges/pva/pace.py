@@ -21,6 +21,7 @@ _UNEVEN, _JITTER, _BLIND = 0.15, 0.2, 0.3
 ROUNDED_S = 0.001
 """Stamps may be rounded to this, and then show no jitter although their period is a little off."""
 _WINDOWS_TICK_S = 1 / 64
+_MOVING_S, _SETTLING_S = 0.25, 0.02
 _GAIN = 0.02
 """Frames that catch up do so by at least this much each."""
 _SPURT = 0.5
@@ -52,7 +53,9 @@ class Pace:
     def is_blind(self) -> bool:
         """The stamps scatter so much, or tick so seldom, that they cannot rule out an ignored trigger."""
         period_s = self._period_s()
-        return len(self._intervals_s) >= _SETTLED and (period_s <= 0 or self._jitter(period_s) >= _BLIND)
+        if len(self._intervals_s) < _SETTLED or stops_for_each(self._intervals_s):
+            return False
+        return period_s <= 0 or self._jitter(period_s) >= _BLIND
 
     def add(self, tick: Tick) -> None:
         if not self._proved:
@@ -212,6 +215,12 @@ class Pace:
 
     def _lag(self, period_s: float) -> float:
         return max(_lag(tick, self.unproved[-1], period_s) for tick in self._proved)
+
+
+def stops_for_each(intervals_s: Sequence[float]) -> bool:
+    """Whether they are so long, and differ by so much, that it is the stage's doing and not an IOC's."""
+    usual_s = statistics.median(intervals_s)
+    return usual_s > _MOVING_S and statistics.median(abs(each - usual_s) for each in intervals_s) > _SETTLING_S
 
 
 def is_one_tick(span_s: float) -> bool:

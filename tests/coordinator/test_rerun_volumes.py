@@ -93,3 +93,10 @@ def test_a_volume_whose_series_is_deleted_during_a_request_gets_410():
     stage.farm.lifecycle.scan_deleted(series)
     with pytest.raises(Problem, match="was deleted"):
         stage.farm.statuses.of(series.volume(0, None))
+
+
+def test_an_incomplete_rerun_counts_no_unsent_frame_outside_its_windows():
+    series, _ = cancelled(stage := Stage(), sent := {*range(WINDOW), 5 * WINDOW - 1} - {4})
+    rerun = stage.rerun("g/b", series, incomplete=True, volumes=1)
+    assert rerun.status().saved_frames == len(sent) + 1
+    assert (work_off(stage, rerun).saved_frames, rerun.state) == (len(sent) + 1, "complete")

@@ -1,5 +1,7 @@
 """How a series' volumes get their workers."""
 
+import pytest
+
 from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.model.messages.stores import SavedFrames
 from slicefarm.model.messages.workers import Usage
@@ -116,3 +118,18 @@ def test_a_worker_that_returns_other_volumes_is_not_late_with_those_that_wait():
                     stage.result(name, volume, row)
         stage.wait(0.1)
     assert scan.final_slices and not stage.farm.counters["backup_leases"]
+
+
+@pytest.mark.parametrize(("others", "calm_s", "is_late"), [(2, 0, False), (2, 60, True), (1, 0, True)])
+def test_a_pause_repeats_no_volume_where_most_workers_have_lately_paused_too(others, calm_s, is_late):
+    stage = Stage(workers=3)
+    for name in ["w1", "w2"][:others]:
+        del stage.workers[name]
+        stage.wait(2)
+        stage.workers[name] = {}
+    stage.wait(0.2 + calm_s)
+    save(stage, stage.accept("g/a", series(10, 512, 16, fps=32, window=16)), 320)
+    stage.wait(0.2)
+    del stage.workers["w0"]
+    stage.wait(1.8)
+    assert {lease.late for lease in stage.farm.fleet.workers["w0"].leases.values()} == {is_late}

@@ -215,3 +215,21 @@ async def test_the_tail_counts_from_a_last_frame_that_comes_in_with_its_segment(
         record_frames(stage.ledger, home, records_of([WINDOW - 1]), stage.farm.clocks.at(stage.farm.unix_s))
         await term.series.segment(series, Kind.FRAMES, 0)
         assert not series.unsaved and stage.farm.tails.so_far_s(series) < 1
+
+
+async def test_a_segment_with_known_gaps_is_loaded_again_only_if_a_frame_has_filled_one():
+    stage, count = Stage(), 600
+    series = stage.accept("g/a", series_settings(9 * count, rows=1, columns=16, fps=1000, window=WINDOW, stride=8192))
+    for number in range(count):
+        record_frames(stage.ledger, home := inner_id(series.id, Kind.FRAMES, number), records_of([8192 * number + 1]))
+        stage.farm.frames.reported(SavedFrames(home, records_of([8192 * number + 1]), {"store": 1.0}))
+    stage.farm.segments.rest(series, 0)
+    stage.settle()
+    async with next_term(stage) as term:
+        await term.series.learn_all_gaps(series := await term.scan("g/a"))
+        await term.settle()
+        record_frames(stage.ledger, filled := inner_id(series.id, Kind.FRAMES, 3), records_of([3 * 8192]))
+        with patch.object(term, "_build", wraps=term._build) as build:
+            await term.series.learn_all_gaps(series)
+        assert [call.args[0].header.id for call in build.call_args_list] == [filled]
+        assert series.saved_projections == count + 1

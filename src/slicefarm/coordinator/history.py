@@ -5,7 +5,7 @@ Every call may raise a 503. A header that is in memory overrides the stored one,
 
 import asyncio
 import random
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Iterable, Mapping
 
 from slicefarm.coordinator.core.catalog_view import CatalogView
 from slicefarm.ledger.client import Ledger
@@ -15,6 +15,7 @@ from slicefarm.model.old_formats import (
 )
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX, NAMES_PREFIX, Header, ListName, ScanKeys, list_prefix
+from slicefarm.model.scan import FrameKind
 
 _KEYS_A_READ = 128
 """One header's size says little about the next."""
@@ -103,6 +104,15 @@ async def read_values(ledger: Ledger, scan_id: str, with_settings: bool = True) 
     records = map(ledger.read_prefix, RecordSet(scan_id).parts)
     parts = await asyncio.gather(read_keys(ledger, described), *records)
     return {key: value for part in parts for key, value in part.items()}
+
+
+async def read_gaps(
+    ledger: Ledger, stored: RecordSet, lacking: Mapping[FrameKind, bytes], first_projection: int
+) -> dict[str, bytes]:
+    """The blocks that could have any of the frames that are lacking."""
+    keys, prefix, start = stored.where_to_look(lacking, first_projection)
+    gaps, newest = await asyncio.gather(read_keys(ledger, keys), ledger.read_prefix(prefix, start))
+    return gaps | newest
 
 
 async def read_keys(ledger: Ledger, keys: list[str]) -> dict[str, bytes]:

@@ -19,10 +19,11 @@ from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.audits import RETRY_S
 from slicefarm.coordinator.core.upkeep.restoring import SCANS_AT_ONCE
-from slicefarm.coordinator.history import History
+from slicefarm.coordinator.history import History, read_gaps
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem
 from slicefarm.model.old_formats import headers_in
+from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import NAMES_PREFIX, Header, ScanKeys
 from slicefarm.model.scan import FrameKind
 from slicefarm.model.segments import (
@@ -36,12 +37,14 @@ from slicefarm.model.segments import (
     segment_stem,
 )
 from slicefarm.net.complaints import Complaints
+from slicefarm.net.tasks import all_of
 
 log = logging.getLogger(__name__)
 
 GONE = ("deleted", "unknown_scan", MANIFEST_MISSING, UNLOADABLE)
 """The codes of a scan that was deleted, or cannot be found."""
 _LISTED_SEGMENTS = 8
+_SEGMENTS_AT_ONCE = 16
 
 
 class _Term(Protocol):
@@ -166,9 +169,7 @@ class SeriesShell:
             await self._term.settle()  # After that no store can add a frame.
             await self._look_from(series, 0)
             for kind in (Kind.FRAMES, Kind.SLICES):
-                for number in list(series.tally_of(kind).partial):
-                    if segment := await self.segment(series, kind, number):
-                        self._farm.segments.end(series, segment)
+                await _for_each(partial(self._end, series, kind), list(series.tally_of(kind).partial))
             self._farm.segments.wound_up(series)
             return
         await self._find_new_segments(series)
@@ -200,9 +201,26 @@ class SeriesShell:
     async def _look_from(self, series: Series, projection: int) -> None:
         await self._find_new_segments(series)
         tally = series.course.projections
-        for number in [number for number in tally.partial if number >= projection // tally.size]:
-            for segment in await self.frames_of(series, [number]):
-                await self._term.look_for_frames(segment)
+        await _for_each(partial(self._look_in, series), [n for n in tally.partial if n >= projection // tally.size])
+
+    async def _look_in(self, series: Series, number: int) -> None:
+        """Thousands of segments may have gaps. So one whose gaps are known is loaded only if a frame has filled any."""
+        tally, folder = series.course.projections, inner_id(series.id, Kind.FRAMES, number)
+        if (mask := bytes(tally.masks.get(number, b""))) and not self._farm.catalog.in_memory(folder):
+            stored, first = RecordSet(folder), tally.extent(number).start
+            blocks = await read_gaps(self._term.ledger, stored, {"projections": mask}, first)
+            places = (int(each.partition("/")[2]) - first for each in stored.records_in(blocks))
+            if not any(mask[place] for place in places if place < len(mask)):
+                return
+        for segment in await self.frames_of(series, [number]):
+            await self._term.look_for_frames(segment)
+
+    async def _end(self, series: Series, kind: Kind, number: int) -> None:
+        """An earlier attempt may have got this far before its caller gave up."""
+        entry = await self._term.entry(segment_name(series.name, inner_id(series.id, kind, number)))
+        is_done = entry and entry.header.ended and number in series.tally_of(kind).masks
+        if not is_done and (segment := await self.segment(series, kind, number)):
+            self._farm.segments.end(series, segment)
 
     async def _find_new_segments(self, series: Series) -> None:
         """Their blocks sort by number, so one read tells of each stretch that has not begun."""
@@ -308,3 +326,12 @@ class SeriesShell:
         series = await self._term.scan(name)
         assert isinstance(series, Series)
         return series
+
+
+async def _for_each(see_to: Callable[[int], Awaitable[None]], segments: list[int]) -> None:
+    async def work() -> None:
+        for number in left:
+            await see_to(number)
+
+    left = iter(segments)
+    await all_of(work() for _ in segments[:_SEGMENTS_AT_ONCE])

@@ -22,7 +22,7 @@ from slicefarm.coordinator.core.scan_values import UNLOADABLE, build_scan
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.writes import Write, take_batch
-from slicefarm.coordinator.history import History, read_keys, read_values
+from slicefarm.coordinator.history import History, read_gaps, read_values
 from slicefarm.coordinator.leadership import DeposedError, Fence
 from slicefarm.coordinator.manifests import ManifestWriter
 from slicefarm.coordinator.packing import Packer
@@ -282,10 +282,7 @@ class Term:
             try:
                 if had_ended and isinstance(scan, Series):
                     await self.settle()  # This look is its last, so no store may add a flat behind it.
-                keys, prefix, start = stored.where_to_look(scan.unsaved.masks, scan.unsaved.first_projection)
-                gaps, newest = await asyncio.gather(
-                    read_keys(self.ledger, keys), self.ledger.read_prefix(prefix, start)
-                )
+                blocks = await read_gaps(self.ledger, stored, scan.unsaved.masks, scan.unsaved.first_projection)
                 if isinstance(scan, Series):
                     if scan.header.ended != had_ended:
                         continue
@@ -293,7 +290,7 @@ class Term:
             finally:
                 self._looking.pop(scan).set()
             self.read_clock()
-            found, at = stored.records_in(gaps | newest, only=scan.unsaved), stored.added_at(gaps | newest)
+            found, at = stored.records_in(blocks, only=scan.unsaved), stored.added_at(blocks)
             self.farm.frames.looked_for(scan, found, time.monotonic() - began, at)
             self._looked_at[scan] = began
             self.act()

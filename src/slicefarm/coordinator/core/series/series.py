@@ -240,9 +240,10 @@ class Series(Queued):
 
     @property
     def saved_frames(self) -> int:
-        if self.source and not self.does_without:
-            references = self.declared.position("projections", 0) if self.lender else len(self.source.records)
-            return references + self.source.saved_projections
+        if self.source:
+            has_all = self.lender or self.does_without
+            references = self.declared.position("projections", 0) if has_all else len(self.source.records)
+            return min(self.frames, references + self.source.saved_projections)
         borrowed = self._course.borrowed_frames
         return self.frames - len(self.unsaved) if borrowed is UNSET else borrowed
 

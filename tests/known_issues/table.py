@@ -12,10 +12,7 @@ OPEN_BUGS = {
     "Missing copies can wait": [
         Plain("test_copies.py::test_a_store_that_is_nine_tenths_full_has_room_for_a_third_copy"),
     ],
-    "Two senders can mix one scan": [
-        Plain("test_senders.py::test_two_acquisitions_that_opened_an_empty_scan_do_not_complete_it"),
-        Plain("test_senders.py::test_a_mixture_gives_no_slice_although_its_store_reports_late"),
-    ],
+    "Two senders can mix one scan": [*shared("detectors/two_senders_mix_one_scan")],
     "A bridge's series can wait for flats or darks that were never taken": [
         Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),
     ],

@@ -14,7 +14,8 @@ import numpy as np
 import pytest
 import tifffile
 
-from tests.sources.scan_files import dxchange, write_hdf5
+from slicefarm import Client
+from tests.sources.scan_files import Read, dxchange, write_hdf5
 from tests.system import writers
 from tests.system.commands import refusal, slicefarm, succeeds
 from tests.system.farm import scan_path
@@ -345,3 +346,14 @@ def test_angles_that_come_20_s_after_the_last_frame_are_not_missed(watch):
             file["exchange/theta"] = writers.ANGLES + 1
         eventually((watch.out / "rock~2.h5").exists, patience_s=120)
     assert watch.scans() == {"rock": "cancelled", "rock~2": "complete"}
+
+
+def test_a_finished_file_that_is_being_submitted_with_other_flats_is_not_cancelled(start_farm, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    watch = Watch(start_farm(stall_after_s=600), tmp_path)
+    read, scan = Read(watch.write("rock.h5", 1)), f"{watch.group}/rock"
+    with Client.from_file(watch.farm.file) as client:
+        client.open(scan, read.settings)
+        client.put_frame(scan, "flats", 0, read.flats[0] + 1)
+        client.put_frame(scan, "projections", 0, read.projections[0])
+    assert watch.once().returncode == 0 and watch.scans() == {"rock": "acquiring", "rock~2": "complete"}

@@ -135,9 +135,13 @@ class Unattended:
                     if phase != "quiet" and await self._new_beginning(guard, scan):
                         return None
                     earlier.append(scan)
-                if state == "stalled" or (state in _UNFINISHED and not is_its):
+                if state == "stalled" or (state in _UNFINISHED and not is_its and await self._is_stale(guard, scan)):
                     await self._give_up(guard.source, scan)
         raise AssertionError("the names never end")
+
+    async def _is_stale(self, guard: Guard, scan: str) -> bool:
+        """Of a running scan that differs from its file. Otherwise `submit` may be sending it with other flags."""
+        return await self._note(scan) == _FOLLOWED or await self._differs(guard, scan, ("projections", 0))
 
     async def _sends(self, guard: Guard, scan: str) -> bool:
         """False if the scan turns out to have other frames or settings."""

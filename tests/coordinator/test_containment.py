@@ -6,10 +6,12 @@ import msgspec
 import pytest
 
 from slicefarm.coordinator.api.internal import hear_results
+from slicefarm.coordinator.core.scan_values import compacted_values
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.messages.work import Result
 from slicefarm.model.recipe import CenterSearch
+from slicefarm.model.record_set import encode_manifest
 from slicefarm.model.records import Record, ScanKeys
 from tests.coordinator.stage import ENGINE, HOLDERS, Stage, settings
 from tests.coordinator.terms import listed, next_term
@@ -106,13 +108,21 @@ def test_a_refusal_that_the_scheduler_raises_is_survived_like_any_error(stage, m
     assert stage.rows("w0")
 
 
-def test_values_that_no_transaction_could_hold_are_not_queued(stage, monkeypatch):
+@pytest.mark.parametrize("was_moved_out", [False, True])
+async def test_records_that_no_transaction_could_hold_are_saved_in_several(stage, monkeypatch, was_moved_out):
     stage.finish(scan := stage.accept("g/a", settings()))
+    if was_moved_out:
+        stage.farm.catalog.moved_out(scan, Record("d", HOLDERS))
     stage.settle()
-    monkeypatch.setattr("slicefarm.coordinator.core.catalog._MOST_COMPACTED_BYTES", 100)
-    with pytest.raises(Problem, match="do not fit"):
-        stage.farm.catalog.compact(scan)
-    assert not (scan.compacted or stage.farm.catalog.writes)
+    most_bytes = sum(map(len, compacted_values(scan).values())) - len(encode_manifest(scan.records)) // 2
+    monkeypatch.setattr("slicefarm.coordinator.core.catalog._MOST_COMPACTED_BYTES", most_bytes)
+    stage.farm.catalog.mark_archived(scan)
+    for write in stage.farm.catalog.writes:
+        assert sum(len(value) for key, value in write.put.items() if key.startswith("data/")) <= most_bytes
+    stage.settle()
+    async with next_term(stage) as term:
+        loaded = await term.scan("g/a")
+        assert loaded.compacted and loaded.header.in_archive and loaded.records == scan.records
 
 
 async def test_a_slice_on_a_store_that_the_leader_does_not_know_waits_and_blames_nobody(stage):

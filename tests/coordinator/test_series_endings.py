@@ -233,3 +233,10 @@ async def test_a_segment_with_known_gaps_is_loaded_again_only_if_a_frame_has_fil
             await term.series.learn_all_gaps(series)
         assert [call.args[0].header.id for call in build.call_args_list] == [filled]
         assert series.saved_projections == count + 1
+
+
+def test_an_incomplete_rerun_of_a_finished_series_stops_at_the_last_window_with_a_frame():
+    series = acquiring(stage := Stage(), range(2 * WINDOW + 5))
+    stage.farm.segments.end_at(series, 6 * WINDOW)
+    status = work_off(stage, stage.rerun("g/b", series, incomplete=True, at_once=True))
+    assert (status.state, status.volumes, status.final_volumes) == ("complete", 3, 3)

@@ -31,7 +31,6 @@ from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.writes import FORMAT_MARK, Run, Write
 from slicefarm.model.api import Absent
 from slicefarm.model.changes import PLACES_KEY, Changes, Nodes
-from slicefarm.model.errors import Problem
 from slicefarm.model.moments import LedgerMoment
 from slicefarm.model.old_formats import (
     forgotten_in_one_key,
@@ -266,14 +265,15 @@ class Catalog(CatalogView):
     def compact(self, scan: Stored) -> None:
         """For a scan that has ended, and whose records are all known. Its values are in the ledger afterwards."""
         if not scan.compacted and scan.header.phase != "deleted":
-            values = compacted_values(scan)
-            if (size_bytes := sum(map(len, values.values()))) > _MOST_COMPACTED_BYTES:  # It would hold up every write.
-                raise Problem(503, "unavailable", f"{size_bytes:,} bytes of {scan.name!r} do not fit one transaction.")
+            values, replaced = compacted_values(scan), [RecordSet(scan.id).prefix]
+            if sum(map(len, values.values())) > _MOST_COMPACTED_BYTES:  # Its records then go ahead, one by one.
+                self.save_records(scan, scan.records)
+                values[ScanKeys(scan.id).manifest], replaced = encode_manifest({}), []
             scan.header, scan.compacted = replace(scan.header, manifest=None), True
-            self._save_header(scan, values, [RecordSet(scan.id).prefix])
+            self._save_header(scan, values, replaced)
 
     def keep_spare(self, scan: Stored, values: Mapping[str, bytes]) -> None:
-        """Until the scan is deleted, for a backup that lacks its manifest. Larger values never leave the ledger."""
+        """Until the scan is deleted, for a backup that lacks its manifest. Larger values fit no transaction."""
         if scan.header.phase != "deleted" and sum(map(len, values.values())) <= _MOST_COMPACTED_BYTES:
             self.writes.append(Write({ScanKeys(scan.id).spare: msgspec.msgpack.encode(values)}))
 

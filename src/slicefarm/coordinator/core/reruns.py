@@ -80,6 +80,9 @@ def plan_rerun(
     if isinstance(source, Series) and (end := source.length) is not None and not settings.windowing.within(end).count:
         raise invalid(f"{source.name!r} has {end:,} projections, which is too few for one such window.")
     if isinstance(source, Series) and asked.incomplete:
+        begun = settings.windowing.within(source.course.projections.stop + settings.windowing.window - 1).count
+        if 0 < begun < settings.windowing.within(source.reach).count:
+            settings = replace(settings, volumes=begun)
         if missing := _missing_in_windows(source, settings, lost, has_lender=bool(lender)):
             _require_lost_for_good(source, asked)
             settings = series_without(settings, missing)

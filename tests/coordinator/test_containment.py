@@ -6,7 +6,8 @@ import msgspec
 import pytest
 
 from slicefarm.coordinator.api.internal import hear_results
-from slicefarm.coordinator.core.scan_values import compacted_values
+from slicefarm.coordinator.core.scan_values import build_scan, compacted_values
+from slicefarm.coordinator.history import read_values
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.messages.work import Result
@@ -123,6 +124,10 @@ async def test_records_that_no_transaction_could_hold_are_saved_in_several(stage
     async with next_term(stage) as term:
         loaded = await term.scan("g/a")
         assert loaded.compacted and loaded.header.in_archive and loaded.records == scan.records
+        del (rescued := await read_values(term.ledger, scan.id))[f"data/{scan.id}/records/slices/0"]
+        if was_moved_out:
+            with pytest.raises(Problem, match="missing"):
+                build_scan("g/a", loaded.header, rescued)
 
 
 async def test_a_slice_on_a_store_that_the_leader_does_not_know_waits_and_blames_nobody(stage):

@@ -37,7 +37,7 @@ from slicefarm.model.old_formats import (
     has_stale_summary,
 )
 from slicefarm.model.recipe import SOFTWARE, CenterSearch
-from slicefarm.model.record_set import RecordSet
+from slicefarm.model.record_set import RecordSet, encode_manifest
 from slicefarm.model.records import (
     ARCHIVE_KEY,
     DRAINING_KEY,
@@ -236,9 +236,12 @@ class Catalog(CatalogView):
     def save_records(self, scan: Stored, slots: Iterable[str]) -> None:
         """For a scan that is not compacted yet."""
         if self._loaded.get(scan.id) is scan:
-            stored = RecordSet(scan.id)
-            for place in slots:
-                self.writes.append(Write(stored.values_of({place: scan.records[place]}), keeps=[scan]))
+            self._write_records(scan, slots)
+
+    def _write_records(self, scan: Stored, slots: Iterable[str]) -> None:
+        stored = RecordSet(scan.id)
+        for place in slots:
+            self.writes.append(Write(stored.values_of({place: scan.records[place]}), keeps=[scan]))
 
     def change_phase(self, scan: Stored, phase: Phase, run: Run | None = None) -> None:
         """A scan that turns active again queues behind all live ones."""
@@ -267,7 +270,7 @@ class Catalog(CatalogView):
         if not scan.compacted and scan.header.phase != "deleted":
             values, replaced = compacted_values(scan), [RecordSet(scan.id).prefix]
             if sum(map(len, values.values())) > _MOST_COMPACTED_BYTES:  # Its records then go ahead, one by one.
-                self.save_records(scan, scan.records)
+                self._write_records(scan, scan.records)
                 values[ScanKeys(scan.id).manifest], replaced = encode_manifest({}), []
             scan.header, scan.compacted = replace(scan.header, manifest=None), True
             self._save_header(scan, values, replaced)

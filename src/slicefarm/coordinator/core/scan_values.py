@@ -22,6 +22,8 @@ from slicefarm.model.records import (
     Header,
     Record,
     ScanKeys,
+    blob_name,
+    contents_of,
 )
 from slicefarm.model.report import RowCheck
 from slicefarm.model.scan import ScanSettings
@@ -59,11 +61,18 @@ def build_scan(name: str, header: Header, values: Mapping[str, bytes], settings:
         else:
             scan.search = search
             scan.use_found_center()
-        _require_whole(scan, keys.manifest in values, bool(search))
+        _require_whole(scan, _has_records(scan, values.get(keys.manifest)), bool(search))
     except Exception as error:
         detail = f"The records of {name!r} cannot be loaded ({error!r:.300}). Its data is kept. Please report this."
         raise Problem(500, UNLOADABLE, detail) from error
     return scan
+
+
+def _has_records(scan: Stored, manifest: bytes | None) -> bool:
+    """An empty manifest stands for records that were too large for one, and are kept one by one."""
+    if manifest != encode_manifest({}) or not scan.header.contents:
+        return manifest is not None
+    return contents_of(blob_name(place, it.digest) for place, it in scan.records.items()) == scan.header.contents
 
 
 def _require_whole(scan: Stored, has_records: bool, has_search: bool) -> None:

@@ -10,6 +10,8 @@ from msgspec.structs import replace
 from slicefarm.bridges import bridge as running
 from slicefarm.bridges import spool
 from slicefarm.bridges.choices import Choices
+from slicefarm.bridges.dectris.leading import superseded
+from slicefarm.bridges.dectris.memory import Part, SeriesOptions
 from slicefarm.client import AsyncClient
 from slicefarm.net.loops import run_together
 from tests.bridges.beamline import Beamline
@@ -118,8 +120,31 @@ def test_a_series_that_is_stopped_before_all_of_a_kind_says_how_to_get_its_volum
     check(farm, scan, range(3))
 
 
+@pytest.mark.parametrize("last", ["flats", "darks"])
+def test_with_previous_such_a_series_gives_its_volumes_by_itself(farm, bridges, dectris, last):
+    first, lender, scan = "darks" if last == "flats" else "flats", new_scan(48), new_scan(48)
+    flags = "--center", CENTER, "--order", f"{first},projections,{last}", f"--{last}", len(lender.frames[last])
+    flags += f"--{last}-from", "previous", "--silence-s", 1
+    bridge = bridges.connect(farm, "dectris", dectris.address, *flags, *WINDOWS, "--scans", 2)
+    send(dectris, [*series(1, lender.frames[first], first[:-1]), *series(2, lender.frames["projections"], step=15.0)])
+    send(dectris, series(3, lender.frames[last], last[:-1]))
+    start, *images, end = series(5, scan.frames["projections"], step=15.0)
+    send(dectris, [*series(4, scan.frames[first], first[:-1]), start, *images[:35], end])
+    (scan.name,) = bridge.says(rf"(\S+): It was stopped before its {last}")
+    bridge.exits(0)
+    scan.frames[last] = lender.frames[last]
+    check(farm, scan, range(3))
+    assert any("previous scan's" in note for note in farm.status(scan)["warnings"])
+
+
 @pytest.mark.parametrize(("between", "is_doubted"), [("f f f", True), ("f f f f", False)])
 def test_a_scan_that_may_have_the_next_ones_flats_is_named(between, is_doubted):
     assembly = Detector("fpf", counts={"flats": 2}).take(f"f f pp {between} pp").assembly
     doubts = [remark.text.split(":")[0] for remark in assembly.remarks if remark.is_loss]
     assert doubts == [assembly.scans[0].name] * is_doubted
+
+
+@pytest.mark.parametrize(("lengths", "replaced"), [((20, 10), [0]), ((10, 10), []), ((5, 20, 10), [0, 1]), ((30,), [])])
+def test_earlier_flats_stay_only_if_they_fit_beside_the_retake(lengths, replaced):
+    waiting = [Part("flats", number, "", list(range(length))) for number, length in enumerate(lengths)]
+    assert [part.series_id for part in superseded(waiting, SeriesOptions(counts={"flats": 20}))] == replaced

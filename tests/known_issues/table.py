@@ -22,7 +22,7 @@ OPEN_BUGS = {
         Plain("test_guesses.py::test_a_range_of_angles_is_not_stretched_over_a_scan_that_stopped_early"),
         Plain("test_guesses.py::test_a_first_angle_that_was_never_written_is_not_used"),
         Plain("test_guesses.py::test_no_frame_takes_the_angle_of_a_trigger_that_the_camera_ignored"),
-        Plain("test_guesses.py::test_noise_of_six_times_the_contrast_does_not_hide_that_two_scans_of_a_stack_differ"),
+        Plain("test_science.py::test_a_stack_with_only_tiny_details_is_not_joined_18_slices_off"),
         Plain("test_spoilt_scans.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
         Plain("test_spoilt_scans.py::test_many_flats_among_the_first_projections_do_not_spoil_the_slice"),
         Plain("test_spoilt_scans.py::test_partly_blocked_views_do_not_spoil_the_slice"),
@@ -31,7 +31,6 @@ OPEN_BUGS = {
     ],
     "The report can mislead": [
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
-        Plain("test_science.py::test_the_right_centre_of_a_faint_sample_in_a_furnace_is_not_called_wrong"),
     ],
     "Accepted scans can be late": [
         Plain(

@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 import tifffile
 
-from slicefarm.export import overlaps
 from slicefarm.model.errors import Problem
 from tests.bridges.test_order import fly
 from tests.engine.test_bad_frames import scan
@@ -42,19 +41,3 @@ def test_no_frame_takes_the_angle_of_a_trigger_that_the_camera_ignored():
     assert slots >= set(range(50))
     with the_bug():
         assert 50 not in slots
-
-
-@open_bug
-def test_noise_of_six_times_the_contrast_does_not_hide_that_two_scans_of_a_stack_differ():
-    random = np.random.default_rng(0)
-    y, x = np.mgrid[-1:1:256j, -1:1:256j]
-    one, other = ((np.hypot(x, y) < 0.7) + 1.0 * (np.hypot(x - at, y) < 0.15) for at in (0.3, -0.3))
-
-    def slices(image, rows):
-        return {row: overlaps.reduced(image + random.normal(0, 6 * one.std(), one.shape)) for row in rows}
-
-    upper = slices(one, range(30, 34))
-    assert not overlaps.best_offset(upper, slices(one, range(8)), 30).refutes_given
-    match = overlaps.best_offset(upper, slices(other, range(8)), 30)
-    with the_bug():
-        assert match.refutes_given

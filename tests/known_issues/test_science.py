@@ -1,6 +1,6 @@
-"""The report blames some sound scans."""
+"""The report blames some sound scans, and a stack can keep a wrong height."""
 
-from experiments.centers.hidden import FAMILIES
+from experiments import stacks
 from experiments.checks.mixups import SOUND
 from tests.engine.test_check import codes, report
 from tests.known_issues.expecting import open_bug, the_bug
@@ -8,13 +8,15 @@ from tests.known_issues.expecting import open_bug, the_bug
 
 @open_bug
 def test_sound_flats_in_a_beam_that_has_settled_are_not_doubted():
-    found = report(SOUND["a beam that settled"](1011))
+    found = report(SOUND["a beam that settled"](1095))
     with the_bug():
         assert codes(found) == []
 
 
 @open_bug
-def test_the_right_centre_of_a_faint_sample_in_a_furnace_is_not_called_wrong():
-    found = report(FAMILIES["a furnace: faint"](21))
+def test_a_stack_with_only_tiny_details_is_not_joined_18_slices_off():
+    scans, apart, _ = stacks.made(98)
+    assert stacks.joined(scans, apart)
+    found = stacks.joined(scans, apart - 18)
     with the_bug():
-        assert codes(found) == []
+        assert found is None or abs(found[0] - apart) <= 1

@@ -113,8 +113,9 @@ def _showing_the_sample(flats: np.ndarray, views: np.ndarray, noise: float) -> n
     choices = [(like_first, views[:1]), *itertools.product([like_last], (views[:1], views[-1:]))]
     choices.append((like_first & like_last, views))
     showing = (dim for dim, seen in choices if dim.any() and _has_pattern(flats, dim, bright, seen, noise))
-    scales = [(binned(flats, size), binned(views, size), noise / size) for size in (1, _BROAD)]
-    return next((dim for dim in showing if all(_is_like_a_view(own[dim], *rest) for own, *rest in scales)), none)
+    alike = (dim for dim in showing if _is_like_a_view(flats[dim], views, noise))
+    broad_flats, broad_views = binned(flats, _BROAD), binned(views, _BROAD)
+    return next((dim for dim in alike if _is_like_a_view(broad_flats[dim], broad_views, noise / _BROAD)), none)
 
 
 def _is_like_a_view(flats: np.ndarray, views: np.ndarray, noise: float) -> bool:

@@ -321,8 +321,9 @@ def _axis(
     if len(turning) > 1 or any(map(_is_known, turning.values())):
         by_mass, by_mirror = (_uncontradicted(some, _line(turning, rows), rows) for some in (by_mass, by_mirror))
         by_mirror = by_mirror if by_mass or by_mirror else turning
-    elif disputed or any(check.has_still_part for check in checks):
-        return None, None, []  # What has drawn one row aside stands in the others too.
+    elif not settings.is_full_turn and (disputed or any(check.has_still_part for check in checks)):
+        # What has drawn one row aside stands in the others too. It also bends the path of their centres of mass.
+        by_mass, by_mirror = {row: one for row, one in by_mass.items() if one.bias < _HARMLESS / 2}, {}
     lines = [_line(some, rows) for some in (by_mass, by_mirror) if 3 * len(some) > len(by_mass) + len(by_mirror)]
     if not lines:
         return None, None, []

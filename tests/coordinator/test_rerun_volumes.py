@@ -100,3 +100,13 @@ def test_an_incomplete_rerun_counts_no_unsent_frame_outside_its_windows():
     rerun = stage.rerun("g/b", series, incomplete=True, volumes=1)
     assert rerun.status().saved_frames == len(sent) + 1
     assert (work_off(stage, rerun).saved_frames, rerun.state) == (len(sent) + 1, "complete")
+
+
+async def test_it_lacks_the_frames_beyond_an_end_that_came_after_its_own():
+    series = acquiring(stage := Stage(), range(WINDOW))
+    stage.farm.lifecycle.scan_cancelled(stage.rerun("g/b", series))
+    stage.farm.segments.end_at(series, WINDOW + 3)
+    stage.settle()
+    async with next_term(stage) as term:
+        volume = await term.series.volume(rerun := await term.scan("g/b"), 1)
+        assert await term.series.missing_from(rerun, volume, 0) == {"projections": list(volume.projections)}

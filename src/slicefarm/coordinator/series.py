@@ -141,7 +141,8 @@ class SeriesShell:
         saved = source.course.projections
         await self.frames_of(source, set(saved.unseen).intersection(saved.segments_of(volume.projections)))
         missing = references.missing_frames()
-        missing["projections"] = [*itertools.chain(*saved.gaps(volume.projections))]
+        beyond = range(max(saved.limit, volume.projections.start), volume.projections.stop)
+        missing["projections"] = [*itertools.chain(*saved.gaps(volume.projections), beyond)]
         return {kind: some for kind, some in missing.items() if some}
 
     async def frames_of(self, series: Series, segments: Iterable[int]) -> list[Segment]:

@@ -304,9 +304,9 @@ These are **as strict as before, or stricter**.
 | The choked worker got another workload | **Replaced.** With the old workload it keeps all its rows, is shunned only when the other worker takes one of them, and both tails are bounded |
 | Readers had to take under an eighth of a strained store beside frames that take no time | **Replaced** by a bound on what they cost a real sender. [The old bound did not protect that sender](bug-readers-hold-up-a-lone-connection.md) |
 | Wrappers added the steps of 0.9.0 to older scripts (A75) | **Deleted**, since the scripts take those steps themselves. Each of the archive's fails unless its archive is begun. The bridges' scans are still counted |
-| CI skipped upgrades and the change of secret under etcd, and ran no series, lost rack, join or mixed versions (A76) | **Restored.** It runs them all. Pairs of disks, and the long runs of open bugs, are still left to campaigns |
+| CI skipped upgrades and the change of secret under etcd, and ran no series, lost rack, join or mixed versions (A76) | **Restored.** It runs them all, and the loss of two disks. Damaged bytes in a series, and the long runs of open bugs, are still left to campaigns |
 | Faults in `tests/system` met only stated capacities (A77) | **Restored** for `test_faults.py`, which runs with both. The others keep stated ones, so that a busy machine refuses none of their scans |
 | Virtual time hid a step that blocks the loop (A77) | **Replaced.** A step that takes over 0.5 s of the processor's time now moves the clock by as much. A blocking read of a slow disk still does not |
 | The outside record paused its load while a lost rack was mended (A82) | **Replaced.** That client was not kept. The checker's `lost_rack` now demands `ready` within the same two minutes, while scans keep coming |
-| The test that restarts all stores sends a frame after each (A83) | **Restored** as a second test, with the old timing |
+| The test that restarts all stores sends a frame after each (A83) | **Restored**, with the old timing and the stricter assertion. Its cluster stalls no scan for ten minutes |
 | The checker was given more cores without proof (A84) | [The proof](bug-timeouts-after-a-loss-of-power.md) has been given |

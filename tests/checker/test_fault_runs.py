@@ -25,12 +25,16 @@ RUNS = [
 ]
 
 
-@pytest.mark.parametrize(("seed", "kinds", "etcd"), RUNS)
-def test_faults_break_no_promise(seed, kinds, etcd, tmp_path):
+def possible(kinds):
     for kind in kinds.split(","):
         if reason := why_impossible(kind):
             pytest.skip(reason)
-    history, verdict = run_seed(seed, kinds.split(","), tmp_path / "run", etcd)
+    return kinds.split(",")
+
+
+@pytest.mark.parametrize(("seed", "kinds", "etcd"), RUNS)
+def test_faults_break_no_promise(seed, kinds, etcd, tmp_path):
+    history, verdict = run_seed(seed, possible(kinds), tmp_path / "run", etcd)
     assert not verdict, f"The history and the logs are in {tmp_path / 'run'}\n{evidence(history, verdict)}"
     assert {fault.kind for fault in history.all(Fault)} == set(kinds.split(","))
 
@@ -41,14 +45,15 @@ def test_faults_amid_sectors_break_no_promise(tmp_path):
     assert [fault.kind for fault in history.all(Fault)] == ["kill"] * 3 + ["empty"]
 
 
-@pytest.mark.parametrize("kinds", ["lost_rack,join", ",".join(ON_PLACEMENT), "mixed_versions"])
+@pytest.mark.parametrize("kinds", ["lost_rack,join", ",".join(ON_PLACEMENT), "mixed_versions", "two_disks"])
 def test_faults_at_a_facility_break_no_promise(kinds, tmp_path):
     history, verdict = run_seed(1, kinds.split(","), tmp_path / "run", etcd=False)
     assert not verdict, f"The history and the logs are in {tmp_path / 'run'}\n{evidence(history, verdict)}"
     assert {fault.kind for fault in history.all(Fault)} >= set(kinds.split(","))
 
 
-def test_faults_during_a_series_break_no_promise(tmp_path):
-    history, verdict = run_seed(1, kinds := SERIES_KINDS.split(","), tmp_path / "run", etcd=False, series=True)
+@pytest.mark.parametrize(("named", "etcd"), [(SERIES_KINDS, False), ("partition,one_way,pair,power", True)])
+def test_faults_during_a_series_break_no_promise(named, etcd, tmp_path):
+    history, verdict = run_seed(1, kinds := possible(named), tmp_path / "run", etcd, series=True)
     assert not verdict, f"The history and the logs are in {tmp_path / 'run'}\n{evidence(history, verdict)}"
     assert {fault.kind for fault in history.all(Fault)} == set(kinds) and history.all(Audit)

@@ -78,29 +78,17 @@ def test_every_route_gives_the_slices_and_none_gives_an_estimate(farm, tmp_path,
 
 
 @pytest.mark.parametrize("fault", ["paused", "killed", "restarted", "all restarted"])
-def test_a_store_that_fails_between_the_layers_costs_no_slice_a_copy(farm, fault):
+def test_a_store_that_fails_between_the_layers_costs_no_slice_a_copy(start_farm, fault):
+    farm = start_farm(link_mb_s=2, stall_after_s=600)  # Slow starts could stall it, which rightly ends its leases.
     scan, victims = nearly_sent(farm), [f"store-{n}" for n in range(3 if fault == "all restarted" else 1)]
-    for store, slot in zip(victims, scan.slots[-LATE_FRAMES:], strict=False):
+    for store in victims:
         farm.signal(store, signal.SIGSTOP) if fault == "paused" else farm.kill(store)
         if "restarted" in fault:
             farm.restart(store)
-        if fault == "all restarted":  # Or three slow starts could stall the scan, which rightly ends its leases.
-            farm.send(scan, [slot])
     if fault == "paused":
         del farm.ingest[0]
     finish(farm, scan)
     assert layered_rows(farm, scan) == ROWS
-    farm.kill("store-1")
-    farm.check(scan)
-
-
-def test_no_slice_loses_a_copy_if_all_stores_restart_between_the_layers_while_no_frame_comes(farm):
-    """The scan may stall meanwhile, and then its slices need not go in layers."""
-    scan = nearly_sent(farm)
-    for store in ("store-0", "store-1", "store-2"):
-        farm.kill(store)
-        farm.restart(store)
-    finish(farm, scan)
     farm.kill("store-1")
     farm.check(scan)
 

@@ -6,16 +6,7 @@ The names of plain tests say what should hold, and does not.
 from tests.known_issues.rows import Plain, shared
 
 OPEN_BUGS = {
-    "A rebuild can leave out a retaken frame": [
-        Plain("test_copies.py::test_a_rebuild_knows_a_frame_whose_rival_lies_only_on_a_store_that_was_down"),
-    ],
-    "Missing copies can wait": [
-        Plain("test_copies.py::test_a_store_that_is_nine_tenths_full_has_room_for_a_third_copy"),
-    ],
-    "Two senders can mix one scan": [
-        Plain("test_senders.py::test_two_acquisitions_that_opened_an_empty_scan_do_not_complete_it"),
-        Plain("test_senders.py::test_a_mixture_gives_no_slice_although_its_store_reports_late"),
-    ],
+    "Two senders can mix one scan": [*shared("detectors/two_senders_mix_one_scan")],
     "A bridge's series can wait for flats or darks that were never taken": [
         Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),
     ],
@@ -25,7 +16,7 @@ OPEN_BUGS = {
         Plain("test_guesses.py::test_a_range_of_angles_is_not_stretched_over_a_scan_that_stopped_early"),
         Plain("test_guesses.py::test_a_first_angle_that_was_never_written_is_not_used"),
         Plain("test_guesses.py::test_no_frame_takes_the_angle_of_a_trigger_that_the_camera_ignored"),
-        Plain("test_guesses.py::test_noise_of_six_times_the_contrast_does_not_hide_that_two_scans_of_a_stack_differ"),
+        Plain("test_science.py::test_a_stack_with_only_tiny_details_is_not_joined_18_slices_off"),
         Plain("test_spoilt_scans.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
         Plain("test_spoilt_scans.py::test_many_flats_among_the_first_projections_do_not_spoil_the_slice"),
         Plain("test_spoilt_scans.py::test_partly_blocked_views_do_not_spoil_the_slice"),
@@ -34,10 +25,6 @@ OPEN_BUGS = {
     ],
     "The report can mislead": [
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
-        Plain("test_science.py::test_the_right_centre_of_a_faint_sample_in_a_furnace_is_not_called_wrong"),
-    ],
-    "Some of the operator's links can be revoked only by their URLs": [
-        Plain("test_links.py::test_the_link_in_a_redirect_for_the_operator_can_be_revoked_without_its_url"),
     ],
     "Accepted scans can be late": [
         Plain(
@@ -46,12 +33,16 @@ OPEN_BUGS = {
         Plain(
             "test_long_runs.py::test_slow_stores_acknowledge_an_accepted_scans_frames_before_the_detectors_buffer_is_full"
         ),
-        Plain("test_long_runs.py::test_a_crowd_of_readers_delays_no_sender_with_one_connection"),
-        Plain("test_long_runs.py::test_twenty_workers_on_two_cores_repeat_few_rows_of_a_series"),
+        Plain(
+            "test_long_runs.py::"
+            "test_a_fourfold_rush_onto_fourteen_nodes_on_four_cores_is_refused_quickly_and_delays_nobody"
+        ),
+        Plain("test_sharing.py::test_a_first_scan_is_refused_if_the_network_will_leave_the_stores_too_little_cpu"),
         Plain("test_sharing.py::test_the_first_of_three_scans_gets_more_than_a_third_of_a_slow_disk"),
     ],
-    "A group can run more than its share of the scans": [
-        Plain("test_sharing.py::test_a_group_whose_stalled_scans_resume_runs_only_its_share"),
+    "Later scans can pass earlier ones": [
+        Plain("test_sharing.py::test_a_rush_of_other_groups_scans_delays_no_long_scan_or_rerun"),
+        Plain("test_sharing.py::test_a_scan_whose_sums_begin_again_keeps_its_place_while_it_sends"),
     ],
     "Scans that would fit can be refused": [
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),

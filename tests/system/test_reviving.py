@@ -245,7 +245,8 @@ def test_archiving_that_was_asked_for_goes_on_after_a_rebuild(tmp_path, is_resto
         farm.run(late)
         succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
         farm.run(early)
-        archived(farm, early)
+        assert archive(farm, early).ok
+        eventually(lambda: farm.status(early)["archive"] == "done" and not farm.cluster()["audits_pending"])
         (folder / "archive").rename(tmp_path / "away")
         assert archive(farm, late).json()["archive"] == "asked"
     (tmp_path / "away").rename(folder / "archive")

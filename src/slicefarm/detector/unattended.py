@@ -23,6 +23,7 @@ from slicefarm.blobs.protocol import Link
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
 from slicefarm.detector.following import Follower, half_retaken
+from slicefarm.detector.joining import lenders_of
 from slicefarm.detector.schedule import Frame, frames_of
 from slicefarm.detector.submission import reuse_for
 from slicefarm.detector.watching import Needs, Phase
@@ -134,9 +135,13 @@ class Unattended:
                     if phase != "quiet" and await self._new_beginning(guard, scan):
                         return None
                     earlier.append(scan)
-                if state == "stalled" or (state in _UNFINISHED and not is_its):
+                if state == "stalled" or (state in _UNFINISHED and not is_its and await self._is_stale(guard, scan)):
                     await self._give_up(guard.source, scan)
         raise AssertionError("the names never end")
+
+    async def _is_stale(self, guard: Guard, scan: str) -> bool:
+        """Of a running scan that differs from its file. Otherwise `submit` may be sending it with other flags."""
+        return await self._note(scan) == _FOLLOWED or await self._differs(guard, scan, ("projections", 0))
 
     async def _sends(self, guard: Guard, scan: str) -> bool:
         """False if the scan turns out to have other frames or settings."""
@@ -152,7 +157,18 @@ class Unattended:
         async def record(gives_up: bool) -> None:
             await self._write_note(scan, _GIVEN_UP if gives_up else _FOLLOWED)
 
-        reuse = await reuse_for(self._client, scan, self._reuse)
+        try:
+            lenders = lenders_of(await self._client.recipe(scan), self._reuse)
+        except Problem as problem:
+            if problem.code != _FREE:
+                raise
+            lenders = self._reuse
+        try:
+            reuse = await reuse_for(self._client, scan, lenders)
+        except Problem as problem:  # Its lender is gone or out of this token's reach, so it may not be carried on.
+            if lenders == self._reuse or problem.status == 503:
+                raise
+            reuse = await reuse_for(self._client, scan, self._reuse)
         growing = GrowingScan(self._growing.path, self._growing.choices, self._growing.planned)
         return Follower(self._client, scan, growing, reuse, self._quiet_s, record=record, keeps_recipe=True)
 
@@ -161,6 +177,8 @@ class Unattended:
             scan = self._name + f"~{number}" * (number > 1)
             try:
                 state: str = (await self._client.status(scan)).state
+                if (await self._client.recipe(scan)).origin:  # A re-run has no frames of its own.
+                    continue
             except Problem as problem:
                 if (state := problem.code) not in (_FREE, _DELETED):
                     raise

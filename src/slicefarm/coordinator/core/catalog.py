@@ -31,14 +31,13 @@ from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.writes import FORMAT_MARK, Run, Write
 from slicefarm.model.api import Absent
 from slicefarm.model.changes import PLACES_KEY, Changes, Nodes
-from slicefarm.model.errors import Problem
 from slicefarm.model.moments import LedgerMoment
 from slicefarm.model.old_formats import (
     forgotten_in_one_key,
     has_stale_summary,
 )
 from slicefarm.model.recipe import SOFTWARE, CenterSearch
-from slicefarm.model.record_set import RecordSet
+from slicefarm.model.record_set import RecordSet, encode_manifest
 from slicefarm.model.records import (
     ARCHIVE_KEY,
     DRAINING_KEY,
@@ -246,9 +245,12 @@ class Catalog(CatalogView):
     def save_records(self, scan: Stored, slots: Iterable[str]) -> None:
         """For a scan that is not compacted yet."""
         if self._loaded.get(scan.id) is scan:
-            stored = RecordSet(scan.id)
-            for place in slots:
-                self.writes.append(Write(stored.values_of({place: scan.records[place]}), keeps=[scan]))
+            self._write_records(scan, slots)
+
+    def _write_records(self, scan: Stored, slots: Iterable[str]) -> None:
+        stored = RecordSet(scan.id)
+        for place in slots:
+            self.writes.append(Write(stored.values_of({place: scan.records[place]}), keeps=[scan]))
 
     def change_phase(self, scan: Stored, phase: Phase, run: Run | None = None) -> None:
         """A scan that turns active again queues behind all live ones."""
@@ -275,14 +277,15 @@ class Catalog(CatalogView):
     def compact(self, scan: Stored) -> None:
         """For a scan that has ended, and whose records are all known. Its values are in the ledger afterwards."""
         if not scan.compacted and scan.header.phase != "deleted":
-            values = compacted_values(scan)
-            if (size_bytes := sum(map(len, values.values()))) > _MOST_COMPACTED_BYTES:  # It would hold up every write.
-                raise Problem(503, "unavailable", f"{size_bytes:,} bytes of {scan.name!r} do not fit one transaction.")
+            values, replaced = compacted_values(scan), [RecordSet(scan.id).prefix]
+            if sum(map(len, values.values())) > _MOST_COMPACTED_BYTES:  # Its records then go ahead, one by one.
+                self._write_records(scan, scan.records)
+                values[ScanKeys(scan.id).manifest], replaced = encode_manifest({}), []
             scan.header, scan.compacted = replace(scan.header, manifest=None), True
-            self._save_header(scan, values, [RecordSet(scan.id).prefix])
+            self._save_header(scan, values, replaced)
 
     def keep_spare(self, scan: Stored, values: Mapping[str, bytes]) -> None:
-        """Until the scan is deleted, for a backup that lacks its manifest. Larger values never leave the ledger."""
+        """Until the scan is deleted, for a backup that lacks its manifest. Larger values fit no transaction."""
         if scan.header.phase != "deleted" and sum(map(len, values.values())) <= _MOST_COMPACTED_BYTES:
             self.writes.append(Write({ScanKeys(scan.id).spare: msgspec.msgpack.encode(values)}))
 
@@ -320,12 +323,6 @@ class Catalog(CatalogView):
         else:
             del self.lost[name]
             self.writes.append(Write({}, [key]))
-
-    @property
-    def surely_draining(self) -> set[str]:
-        """A drain that a restored ledger has from its backup may have been undone since, and its store have data."""
-        is_current = self.indexes.is_rebuilt or not self.indexes.feed_start
-        return self.draining if is_current else self.draining & self._recent_drains
 
     def change_draining(self, node: str, draining: bool) -> None:
         (self.draining.add if draining else self.draining.discard)(node)

@@ -37,6 +37,8 @@ _CROWDED = 4
 """Times as much patience. Busy stores, and one that has just stopped, make some wait longer than others."""
 _CHUNK_ANGLES = 16
 """A fetch shows no progress until about so many have come."""
+_USUAL_PAUSES = 8
+"""On crowded cores all workers pause in turn. A verdict repeats all of one's volumes, so it outwaits so many pauses."""
 _TRYING_OTHERS = 0.25
 """Of the deadline. After so long, workers that have not been tried may be quick although all the others are slow."""
 
@@ -115,6 +117,7 @@ class _Race:
                 self._own.setdefault(worker, []).append(lease)
         self._left_s, self._usual, self._rates = scan.arrival.left_s, [1.0, 1.0], fleet.transfer_rates()
         self._patience_s = _TRYING_OTHERS * min(scan.settings.deadline_s, USUAL_DEADLINE_S)
+        self._forbearance_s = min(_USUAL_PAUSES * fleet.usual_pause_s, IN_VAIN_S, self._patience_s) * bool(scan.placing)
 
     def observe(
         self, elapsed_s: float, used_s: dict[tuple[Worker, int], float], moving: Container[tuple[Worker, int]]
@@ -171,13 +174,15 @@ class _Race:
             pacing.repeated.update(self._covered().intersection(itertools.chain(*late)))
         for worker, lease in self._held:  # A verdict that nobody has acted on is made again.
             is_stuck = lease.progress.failing_s > IN_VAIN_S and not held_up
-            is_stuck |= worker.is_silent and self._left_s < LEASE_S  # To await its leases' end would add to the tail.
+            if self._left_s < LEASE_S:  # To await its leases' end would add to the tail.
+                is_stuck |= worker.is_silent and now_s - worker.due_s > self._forbearance_s
             lease.late = is_stuck or worker.late or (lease.late and not pacing.repeated.isdisjoint(lease.rows))
         before, pacing.doubted_s = pacing.doubted_s, {}
         pacing.shunned_s = {boot: until_s for boot, until_s in pacing.shunned_s.items() if until_s > now_s}
         for worker, lease, is_far_slower in () if scan.blocked else self._late_leases(fastest, held_up):
             boot = worker.report.boot
-            if now_s - pacing.doubted_s.setdefault(boot, before.get(boot, now_s)) >= self._doubting_s(worker):
+            doubted_s = now_s - pacing.doubted_s.setdefault(boot, before.get(boot, now_s))
+            if doubted_s >= max(self._doubting_s(worker), self._forbearance_s):
                 lease.late, pacing.shunned_s[boot] = True, max(pacing.shunned_s.get(boot, 0), now_s + IN_VAIN_S)
                 worker.late_for_s = max(worker.late_for_s, 2 * IN_VAIN_S * is_far_slower)
         for boot in (w.report.boot for w, e in self._held if e.late and not pacing.repeated.isdisjoint(e.rows)):

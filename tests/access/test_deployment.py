@@ -32,6 +32,10 @@ def test_the_units_keep_each_role_out_of_the_others_accounts():
     assert f"--user-group {user.replace('%j', '$role')}" in (DEPLOY.parent / "docs/deployment.md").read_text()
 
 
+def test_a_child_that_is_killed_for_memory_does_not_make_systemd_stop_its_node():
+    assert "OOMPolicy=continue" in (DEPLOY / "slicefarm-ROLE@.service").read_text().splitlines()
+
+
 def test_the_example_is_refused_until_it_has_a_secret():
     assert "openssl rand" in refusal("check", "--config", DEPLOY / "cluster.toml")
 

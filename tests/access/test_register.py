@@ -9,8 +9,9 @@ import pytest
 
 from slicefarm.access import register as module
 from slicefarm.access.register import Register
-from slicefarm.access.tokens import TRUST_S, Holder
+from slicefarm.access.tokens import TRUST_S, Holder, link_in, link_in_edition, seal
 from slicefarm.ledger.client import Outcome
+from slicefarm.model.credentials import LinkKey
 from slicefarm.model.errors import Problem, unavailable
 
 HOLDER = Holder("g01", "one")
@@ -72,3 +73,8 @@ async def test_an_answer_that_was_long_on_its_way_does_not_count_as_fresh(node):
     await asyncio.sleep(0)
     node.ledger.answering.set()
     assert await early and not await late
+
+
+def test_a_link_is_known_in_a_url_with_a_query():
+    signature = seal(LinkKey("00" * 32), holder := link_in_edition(1, "ab" * 32))
+    assert link_in(f"https://store/links/text/{signature}?at=store-1", "g") == holder

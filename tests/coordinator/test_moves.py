@@ -83,3 +83,15 @@ def test_a_slice_that_was_saved_before_its_store_moved_is_saved_again():
     stage.result("w0", scan, 0, holders=("s0", "s1"), members=stage.farm.fleet.members.digest)
     stage.result("w0", scan, 2, holders=("s0", "s1"))  # As from a worker of 0.9.0.
     assert scan.published(0) and scan.published(2)
+
+
+@pytest.mark.parametrize(("kept", "is_a_copy"), [((), True), (("s0",), True), (("ledger", "s0", "s1", "s2"), False)])
+def test_a_leader_whose_file_has_most_nodes_elsewhere_takes_over_no_join(kept, is_a_copy):
+    stage, plain = lead_with(Stage(), file_with()), file_with()
+    joined = replace(plain.stores[0], name="s9", machine="s9", port=99, data_dir="/s9")
+    stage.farm.enrolling.joining_requested(Nodes.of([joined]), stage.farm.roll_call)
+    moved = {
+        role: [it if it.name in kept else replace(it, port=it.port + 1000) for it in getattr(plain, role)]
+        for role in ("ledgers", "coordinators", "stores")
+    }
+    assert ("s9" not in lead_with(stage, replace(plain, **moved)).farm.fleet.members) == is_a_copy

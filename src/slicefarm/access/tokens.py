@@ -126,5 +126,5 @@ def link_in(url: str, group: str) -> Holder | None:
     """None unless it claims to be a link of the operator's, and may be to a scan of that group."""
     if found := _UNBOUND_LINK.search(url):
         return unbound_link(found[1])
-    holders = filter(None, map(named_in, url.split("/")))
+    holders = filter(None, map(named_in, re.split("[/?#]", url)))
     return next((each for each in holders if each.group in (group, UNBOUND) and each.salt == LINK_SALT), None)

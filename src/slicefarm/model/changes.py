@@ -1,7 +1,7 @@
 """The nodes that have joined, moved or left while the cluster ran. The ledger keeps this, and the leader spreads it.
 
 Each node lays it over the lists in its own file. Where the file lists a node, the file is right, unless that very entry
-has been replaced. A file with none of the cluster's addresses takes over no join at all. So a copy of the cluster that
+has been replaced. A file with new addresses for most nodes takes over no join at all. So a copy of the cluster that
 is given other addresses does not call the original's nodes.
 A join replaces every other entry that the node is known to have had in any file.
 """

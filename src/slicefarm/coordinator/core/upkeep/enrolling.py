@@ -17,9 +17,10 @@ from slicefarm.model.errors import Problem, invalid, unavailable
 
 
 def take_over_members(catalog: Catalog, fleet: Fleet) -> None:
-    """If the whole cluster has other addresses now, it may be a copy, and those who had joined are its original's."""
-    if catalog.changes.joined.all and fleet.members.is_elsewhere_than(catalog.places.all):
-        catalog.changes = catalog.changes.without_joins()
+    """If most nodes have other addresses now, this may be a copy, and those who had joined are its original's."""
+    fleet.members.change(catalog.changes, catalog.places.all)
+    if (taken := fleet.members.changes) and taken != catalog.changes:
+        catalog.changes = taken
         catalog.writes.append(Write({MEMBERS_KEY: msgspec.msgpack.encode(catalog.changes)}))
     fleet.members_changed(catalog.changes)
 

@@ -36,7 +36,7 @@ def test_a_beam_or_a_sample_that_repeats_itself_is_not_out_of_order(name, seed):
     assert order.trial(name, seed) == (False, False)
 
 
-@pytest.mark.parametrize(("seed", "tilt_deg", "drift"), [(1, 3.14, 0), (706, 2, 0.2)])
+@pytest.mark.parametrize(("seed", "tilt_deg", "drift"), [(1, 3.14, 0), (4, 3.14, 0), (706, 2, 0.2)])
 def test_the_tilt_of_a_wide_porous_sample_is_a_finding_near_the_noise_and_in_a_falling_beam(seed, tilt_deg, drift):
     assert codes(report(porous(random_scan(seed), tilt_deg, size=1.5).but(drift=drift))) == ["unmirrored"]
 
@@ -57,6 +57,7 @@ def test_sound_flats_in_a_beam_that_has_settled_are_not_doubted(seed):
 def test_the_middle_of_a_furnace_is_not_advised_as_the_centre_of_a_faint_sample(seed, given_px):
     found = report(made := FAMILIES["a furnace: faint"](seed).but(given_px=given_px))
     assert found.center == pytest.approx(made.center, abs=1) or (found.center, codes(found)) == (None, [])
+    assert given_px or codes(found) == []
 
 
 @pytest.mark.parametrize("seed", [3, 8, 13])

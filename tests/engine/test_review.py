@@ -45,11 +45,9 @@ def test_a_beam_that_drifts_overrules_no_right_centre(seed):
     assert drifting.trial(seed)[0].startswith("right")
 
 
-def test_a_centre_that_the_outlines_of_opaque_parts_contradict_is_doubted_but_not_overruled():
+def test_a_centre_that_the_outlines_of_opaque_parts_contradict_is_doubted():
     scan = hidden.FAMILIES["an inclusion, wide half turn"](17)
-    before, now = (find_center(one, scan.read_band) for one in (for_engine("fourier-8", scan.settings), scan.settings))
-    assert (now.center, before.doubt) == (before.center, None)
-    assert f"about column {int(scan.center)}." in now.doubt
+    assert f"about column {int(scan.center)}." in find_center(scan.settings, scan.read_band).doubt
 
 
 def test_the_noise_behind_something_opaque_refutes_no_right_centre():

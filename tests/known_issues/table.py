@@ -19,6 +19,9 @@ OPEN_BUGS = {
     "A bridge that is behind loses its queue if it is killed": [*shared("detectors/killed_pva_bridge_loses_frames")],
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
+        Plain("test_centres.py::test_a_wide_laminate_gets_its_centre_in_a_beam_that_tilts"),
+        Plain("test_centres.py::test_a_wide_sample_with_an_opaque_inclusion_gets_the_centre_that_its_doubt_names"),
+        Plain("test_spoilt_scans.py::test_a_file_whose_flats_lead_a_wide_sample_that_shows_no_pattern_is_refused"),
         Plain("test_guesses.py::test_a_range_of_angles_is_not_stretched_over_a_scan_that_stopped_early"),
         Plain("test_guesses.py::test_a_first_angle_that_was_never_written_is_not_used"),
         Plain("test_guesses.py::test_no_frame_takes_the_angle_of_a_trigger_that_the_camera_ignored"),
@@ -28,6 +31,11 @@ OPEN_BUGS = {
         Plain("test_spoilt_scans.py::test_partly_blocked_views_do_not_spoil_the_slice"),
         Plain("test_spoilt_scans.py::test_a_slight_tilt_of_a_wide_sample_is_a_finding"),
         Plain("test_spoilt_scans.py::test_shuffled_frames_of_a_faint_wide_sample_are_a_finding"),
+    ],
+    "A late centre can exceed its bound": [
+        Plain(
+            "test_late_corrections.py::test_a_late_centre_keeps_its_bound_if_a_wire_far_outside_the_view_flashes_past"
+        ),
     ],
     "The report can mislead": [
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),

@@ -9,7 +9,7 @@ from experiments.checks.scans import random_scan
 from tests.engine.test_bad_frames import dimmed, scan
 from tests.engine.test_bad_pixels import distance, result
 from tests.engine.test_check import codes, report
-from tests.engine.test_mixups import leading, shaded
+from tests.engine.test_mixups import leading, refusal_of_flats_that_lead_a_wide_ellipse, shaded
 from tests.known_issues.expecting import open_bug, the_bug
 
 
@@ -55,3 +55,10 @@ def test_shuffled_frames_of_a_faint_wide_sample_are_a_finding():
     found = report(order.FAULTS["shuffled frames"](order.wide(15)))
     with the_bug():
         assert codes(found)
+
+
+@open_bug
+def test_a_file_whose_flats_lead_a_wide_sample_that_shows_no_pattern_is_refused():
+    refusal = refusal_of_flats_that_lead_a_wide_ellipse(0.5, (5, 5), 0.15, counts=1000)
+    with the_bug():
+        assert refusal

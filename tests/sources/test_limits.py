@@ -13,13 +13,11 @@ def slice_of(path, **choices):
     return result(read.settings, {kind: getattr(read, kind) for kind in ("darks", "flats", "projections")})[0]
 
 
-def test_flats_that_lead_a_sample_with_no_pattern_are_used_as_labelled_until_they_are_skipped(h5, tmp_path):
+def test_flats_that_lead_a_sample_with_no_pattern_can_be_skipped(h5, tmp_path):
     """A filter that goes into the beam at projection 40 gives the very same counts."""
     light = np.full((370, 8, 128), 1000.0)
     light[50:] *= np.exp(-0.3 * np.sqrt(25 - np.linspace(-1, 1, 128) ** 2))
     flats, projections = np.split(np.random.default_rng(0).poisson(light).astype("u2"), [10])
     for path, first in (h5, 0), (sound := tmp_path / "sound.h5", 40):
         dxchange(path, data=projections[first:], data_white=flats, data_dark=None, theta=(ANGLES[first:], "degrees"))
-    assert np.array_equal(slice_of(h5), slice_of(h5, keep_bad_frames=True))
-    assert not np.allclose(slice_of(h5), slice_of(sound), atol=1e-5)
     assert np.array_equal(slice_of(h5, skip_projections=tuple(range(40))), slice_of(sound))

@@ -18,6 +18,7 @@ One token for all redirects lost: revoking it would fail every export under way,
 
 **Without their URLs,** those could still be ended only with the secret. Each now belongs to an *edition*, which is listed and revoked like a token. Plain signatures are the first edition, and later
 links name theirs. Stores of 0.9.0 know of none, so that revocation is refused until the upgrade is finalised. For its 2 s, the operator's own reads can get 401.
+A model testing this could not revoke a later edition's link by a URL with a query, which is now cut off.
 
 **A failed attempt.** At first a restore ended these links, as it ends every token. But those of 0.9.0 outlast a restore. So a link now works unless it is
 known to be revoked, and each revocation is also left on the stores. A leader collects those whenever a store starts, and `rebuild` does too.

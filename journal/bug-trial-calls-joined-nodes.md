@@ -4,10 +4,12 @@
 
 **Cause.** The ledger and each node's file `members` have those nodes' addresses, and the trial has the secret.
 
-**Fix.** Both also say where the other nodes were. A node whose configuration has none of those addresses takes over no join, and such a leader removes the joins from its ledger.
+**Fix.** Both also say where the other nodes were. A node whose configuration has most of them at new addresses takes over no join, and such a leader removes the joins from its ledger.
+
+**A failed attempt.** At first one known address made a file the original's. A model testing that ran a trial's store on a retired machine, and six of the trial's frames went into the original's open scan.
 
 **What stays.** 0.9.0 recorded only the addresses of nodes that joined or moved. On its disks, a trial's file cannot be told from the original's file from before the join, which must go on working.
 
-**Cost.** If a real cluster gets all new addresses at once, its new file must list the nodes that had joined.
+**Cost.** If most nodes of a real cluster get new addresses at once, its new file must list the nodes that had joined.
 
-**Test.** `test_a_copy_at_other_addresses_calls_no_node_that_had_joined_its_original`.
+**Tests.** `test_a_leader_whose_file_has_most_nodes_elsewhere_takes_over_no_join` and `test_a_copy_at_other_addresses_calls_no_node_that_had_joined_its_original`.

@@ -18,8 +18,11 @@ Models that tested 0.9.0 from outside left these leads. Each fix has a test that
 | `bslz4` frames with a changed bit in their first 16 bytes give other pixels | None of the 128 bits did, in frames of three sizes. The format has no checksum, so later bits can | |
 | `Fence.commit` repeats an invalid transaction for ever | So it would. Still no way to cause one is known | |
 | A stalled scan that lacks an opening flat or dark has an empty report | So it has, by the code. [The report needs them](../docs/report.md#when-it-is-made) | |
+| Archived scans leave empty folders in `blobs/` | None was left ten minutes into a long day, and a store does not list them | |
+| systemd stops a store whose viewing process is killed for memory | So its default says. The unit now has `OOMPolicy=continue`. It was not run under systemd | `tests/access/test_deployment.py` |
+| Viewers have an allowance of memory beside that of readers | So they have, and the manual now says so. With one for both, a hung view would hold up readers | |
 
-Not tried: empty folders that archived scans leave in `blobs/`, and `up` with 200 queued re-runs.
+Not tried: `up` with 200 queued re-runs.
 
 A model that tested the ledger's fixes left three more.
 

@@ -135,9 +135,7 @@ def worked_on(stage):
 @pytest.mark.parametrize("groups", ["ggh", "gggg", "hhij"])
 def test_a_resumed_scan_runs_only_once_it_has_a_place_and_gets_that_before_a_new_scan(monkeypatch, groups):
     stage, paused, others = resumed_beyond_their_places(monkeypatch, groups)
-    stage.save(paused[0])
-    stage.wait(1)
-    assert worked_on(stage) == {scan.id for scan in others} and not paused[0].unsaved
+    assert worked_on(stage) == {scan.id for scan in others}
     assert all(stage.farm.statuses.of(scan).waiting_for_workers for scan in paused)
     stage.finish(others.pop(0))
     assert refusal(stage, "g/new", settings(1, 16, 180, fps=1))
@@ -155,7 +153,7 @@ def test_a_new_leader_knows_which_resumed_scans_await_a_place(monkeypatch):
     assert worked_on(stage) == {scan.id for scan in others}
 
 
-def test_a_resumed_series_gets_its_volumes_once_it_has_a_place(monkeypatch):
+def test_a_resumed_series_without_a_place_gets_workers_only_for_its_whole_volumes(monkeypatch):
     monkeypatch.setattr("slicefarm.coordinator.core.admitting.admission.MAX_ACTIVE_SCANS", 1)
     stage = Stage()
     paused = stage.accept("g/paused", series(10, 8, 16, fps=32, window=16))
@@ -163,7 +161,28 @@ def test_a_resumed_series_gets_its_volumes_once_it_has_a_place(monkeypatch):
     other = stage.accept("g/next", settings(1, 16, 180, fps=1))
     save(stage, paused, 20)
     stage.wait(1)
-    assert paused.open and worked_on(stage) == {other.id}
+    assert worked_on(stage) == {other.id, paused.open[0].id}
     stage.finish(other)
     stage.wait(1)
-    assert paused.open[0].id in worked_on(stage)
+    assert paused.open[1].id in worked_on(stage)
+
+
+def test_a_resumed_scan_needs_no_place_once_it_has_all_its_frames_and_keeps_no_group_out(monkeypatch):
+    stage, paused, _ = resumed_beyond_their_places(monkeypatch, "ggh")
+    stage.save(paused[0])
+    stage.wait(0.2)
+    assert paused[0].id in worked_on(stage) and not stage.farm.statuses.of(paused[0]).waiting_for_workers
+    assert stage.accept("i/new", settings(1, 16, 180, fps=1))
+
+
+def test_a_second_group_takes_no_place_from_scans_that_have_resumed(monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.core.admitting.admission.MAX_ACTIVE_SCANS", 10)
+    stage, tiny = Stage(), settings(1, 16, 180, fps=1)
+    paused = [stage.accept(f"g/{number}", tiny) for number in range(9)]
+    stage.wait(16)
+    for scan in paused:
+        stage.save(scan, ["flats/0"])
+    stage.wait(0.2)
+    stage.accept("h/new", tiny)
+    stage.wait(0.2)
+    assert len(worked_on(stage)) == 10

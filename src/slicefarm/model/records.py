@@ -138,7 +138,7 @@ class Header(msgspec.Struct, frozen=True):
     overran_after: int = 0
     """Scans up to this `number` were admitted without some of its work, so it gives way to them under any leader."""
     awaits_place: bool = False
-    """It has resumed while its group or the cluster ran all the scans that it may. It takes frames, but no worker."""
+    """It has resumed while its group or the cluster ran all the scans that it may. Its computing is put off."""
     joined: tuple[int, bool] | None = None
     """How many projections it had when a sender last joined it, and whether that one seems to have other pixels."""
 

@@ -180,7 +180,7 @@ class Queued(Stored):
     def needs_a_place(self) -> bool:
         """Its frames have not come as the forecasts had them, since its place in the queue was last judged."""
         has_outrun = self.arrival.outran_s > self.reordered_s or bool(self.gives_way_to and not self.paced_by.unsaved)
-        return (self.has_resumed or has_outrun) and not (self.header.is_patient or self.header.awaits_place)
+        return (self.has_resumed or has_outrun) and not self.header.is_patient
 
     @property
     def footprint(self) -> Footprint:

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
@@ -45,6 +45,8 @@ class Accepting:
     _notes: Notes
     _counters: Counter[str]
     _unix_s: Callable[[], float]
+    _resumed: set[Queued] = field(default_factory=set)
+    """Those that `_give_places` has seen."""
 
     def scan_requested(self, name: str, settings: ScanSettings, new_id: str, unix_s: float = 0) -> None:
         """For a name that is not taken."""
@@ -113,18 +115,20 @@ class Accepting:
 
     def _give_places(self) -> None:
         """Stalled scans resume unasked. Those beyond the limits on running scans get the next places that come free."""
-        active = self._catalog.active()
-        if not (resumed := [it for it in active if it.header.awaits_place or (it.has_resumed and not it.origin)]):
+        active, seen = self._catalog.active(), self._resumed
+        self._resumed = {scan for scan in active if scan.has_resumed and not scan.origin}
+        new = self._resumed - seen
+        if not (resumed := [scan for scan in active if scan.header.awaits_place or scan in new]):
             return
         running, groups = list(set(self._staffing.moving_scans()).difference(resumed)), self._catalog.stored_bytes()
-        for scan in sorted(resumed, key=lambda scan: scan.header.awaits_place):
+        for scan in resumed:
             if has_a_place := self._admission.has_a_place(scan, running, groups.keys()):
                 running.append(scan)
             if has_a_place == scan.header.awaits_place:
                 self._catalog.change_header(scan, awaits_place=not has_a_place)
                 for each in scan.open.values() if isinstance(scan, Series) else [scan]:
-                    self._leasing.revoke(each)
-            scan.has_resumed = has_a_place
+                    if each.unsaved and not has_a_place:
+                        self._leasing.revoke(each)
 
     def _admit(self, scan: Queued, dry_run: bool = False) -> Place:
         if not self._staffing.admitting:

@@ -324,7 +324,7 @@ class Admission:
 
 def _rivals(scan: Queued, queue: list[Queued]) -> list[Queued]:
     """Those that count towards the limits on the number of scans. Re-runs cannot keep a live scan out."""
-    return queue if scan.origin else [other for other in queue if not other.origin]
+    return [other for other in queue if (scan.origin or not other.origin) and not other.header.awaits_place]
 
 
 def _refusal(

@@ -144,7 +144,7 @@ class Leasing:
 
     def grant(self) -> None:
         active = [scan for scan in self._catalog.active() if scan.id not in self._catalog.unsettled_reruns]
-        active = [scan for scan in (*active, *self._volumes_to_watch()) if not self._staffing.is_held_back(scan)]
+        active = [scan for scan in (*active, *self._volumes_to_watch()) if not self._staffing.may_have_ended(scan)]
         for scan in (scan for scan in active if not scan.failures.verdict):
             with self._containing(scan):
                 pacer = scan.paced_by
@@ -160,6 +160,7 @@ class Leasing:
                     self.revoke(scan, sparing=lambda lease: lease.projections)
         self._fleet.meters.readers.a_scan_slips = any(scan.arrival.is_slipping for scan in self._catalog.active())
         scans = [scan for scan in active if isinstance(scan, Scan) and not scan.failures.verdict]
+        scans = [scan for scan in scans if not self._staffing.is_held_back(scan)]
         stand_ins = [scan for scan in self._catalog.restoring.values() if not scan.failures.verdict]
         held = self._fleet.leases_by_scan()
         queue = sorted(scans + stand_ins, key=lambda scan: self._place(scan, held[scan.id]))

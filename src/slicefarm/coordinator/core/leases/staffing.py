@@ -28,9 +28,9 @@ class Staffing:
         """It is from before a restore of the ledger, and gets no leases until it is cleared."""
         return self._catalog.indexes.may_lack_records(scan.header) and outer_id(scan.id) not in self._cleared
 
-    def is_held_back(self, scan: Queued) -> bool:
-        """It gets no leases for now."""
-        return self.may_have_ended(scan) or (scan.queued if isinstance(scan, Scan) else scan).header.awaits_place
+    def is_held_back(self, scan: Scan) -> bool:
+        """It gets no leases for now. With its last frame its deadline runs, so it then needs no place."""
+        return self.may_have_ended(scan) or (scan.queued.header.awaits_place and bool(scan.unsaved))
 
     def scan_cleared(self, scan: Queued) -> None:
         self._cleared.add(scan.id)
@@ -57,7 +57,7 @@ class Staffing:
         sound = [scan for scan in self._catalog.active() if not (scan.blocked or scan.failures.verdict)]
         too_large = self.too_large(sound)
         return [
-            scan for scan in sound if not (self.lacks_workers(scan) or self.is_held_back(scan) or scan in too_large)
+            scan for scan in sound if not (self.lacks_workers(scan) or self.may_have_ended(scan) or scan in too_large)
         ]
 
     def lacks_workers(self, scan: Queued) -> bool:
@@ -71,8 +71,8 @@ class Staffing:
         """A draining worker still finishes the rows that it holds."""
         if self.may_have_ended(scan):
             return "It may have ended before the ledger was restored. Waiting for `slicefarm rebuild`."
-        if scan.header.awaits_place:
-            return "Waiting for another scan to end: this one had stalled, and its place was taken meanwhile."
+        if scan.header.awaits_place and not scan.volumes_due:
+            return "Its place was taken while it was stalled. Computing waits for its frames, or another scan's end."
         workers, draining = self._fleet.healthy_workers(), self._fleet.draining
         if not (able := [worker for worker in workers if worker.report.runs(scan.header.engine)]):
             other = f"No worker runs this scan's engine, {scan.header.engine}. Start one, or re-run the scan."

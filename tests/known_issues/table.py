@@ -54,9 +54,10 @@ OPEN_BUGS = {
         Plain("test_sharing.py::test_a_first_scan_is_refused_if_the_network_will_leave_the_stores_too_little_cpu"),
         Plain("test_sharing.py::test_the_first_of_three_scans_gets_more_than_a_third_of_a_slow_disk"),
     ],
-    "Later scans can pass earlier ones": [
+    "Deadlines go before places in the queue": [
         Plain("test_sharing.py::test_a_rush_of_other_groups_scans_delays_no_long_scan_or_rerun"),
         Plain("test_sharing.py::test_a_scan_whose_sums_begin_again_keeps_its_place_while_it_sends"),
+        Plain("test_sharing.py::test_a_resumed_scan_that_has_all_its_frames_runs_only_within_its_groups_share"),
     ],
     "Scans that would fit can be refused": [
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),

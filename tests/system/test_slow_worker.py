@@ -7,11 +7,13 @@ from signal import SIGCONT, SIGSTOP
 
 import pytest
 
+from tests.known_issues.expecting import the_bug
+from tests.known_issues.running import BugShows
 from tests.system.scans import random_scan
 
 pytestmark = [
     pytest.mark.slow,
-    pytest.mark.xfail(not os.environ.get("SLICEFARM_LONG"), reason="Busy cores", strict=False),
+    pytest.mark.xfail(not os.environ.get("SLICEFARM_LONG"), reason="Busy cores", strict=False, raises=BugShows),
 ]
 FPS, DEADLINE_S = 30, 15
 
@@ -47,5 +49,6 @@ def test_a_scan_keeps_its_deadline_if_its_busiest_worker_runs_a_third_of_the_tim
             farm.signal(busiest, SIGCONT)
             time.sleep(0.1)
     print(f"The tail was {playing.result():.1f} s.")
-    assert playing.result() <= DEADLINE_S
     farm.check(scan)
+    with the_bug():
+        assert playing.result() <= DEADLINE_S

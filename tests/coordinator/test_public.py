@@ -45,6 +45,7 @@ async def test_a_cancelled_scan_with_unreachable_data_lists_its_missing_frames_o
     stage.farm.lifecycle.scan_cancelled(scan)
     stored = replace(scan.status(listing_frames=False), unreachable={"projections": [0]})
     term = AsyncMock(farm=Mock(statuses=Mock(stored=lambda _: stored, of=stage.farm.statuses.of)))
+    term.entry.return_value = scan
     term.scan.side_effect, term.with_sources.side_effect = (
         [scan if is_in_reach else unavailable("Gone.")],
         lambda it: [it],
@@ -62,6 +63,7 @@ async def test_a_cancelled_scan_with_unreachable_data_has_a_status_while_the_arc
     stage.farm.lifecycle.scan_cancelled(scan := stage.accept("g/a", settings()))
     stored = replace(scan.status(listing_frames=False), unreachable={"projections": [0]})
     term = AsyncMock(farm=Mock(statuses=Mock(stored=lambda _: stored)), scan=lambda _: asyncio.Event().wait())
+    term.entry.return_value = scan
     term.with_sources.side_effect = lambda it: [it]
     request = make_mocked_request("GET", "/", match_info={"group": "g", "name": "a"})
     assert json.loads((await asyncio.wait_for(get_scan(term, request), 20)).body)["unreachable"] == stored.unreachable

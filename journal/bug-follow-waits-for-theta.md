@@ -4,8 +4,10 @@ Found by a model testing the unattended commands from outside, with `follow_wait
 
 **Cause.** A file with only rotation settings never showed its end, in case its angles came later.
 
-**Fix.** If it is closed and has all its planned frames, it rests for 10 s, or a sixth of `--quiet-s`. Each of tomoscan's classes that adds `theta` to a scan's file calls `add_theta` directly after the file plugin has closed it.
+**Fix.** If it is closed and has all its planned frames, it rests for 45 s, or a sixth of `--quiet-s`. Each of tomoscan's classes that adds `theta` to a scan's file calls `add_theta` directly after the file plugin has closed it.
 
-**Cost.** Angles that come 10 to 60 s after the file was closed are now missed by `--follow`, unless `--quiet-s` is longer. `watch` sends such a file again. No wait covers every writer, since a file that will never get its angles is the same as one that has not got them yet.
+A first fix waited for 10 s, so that the scan would not stall. It missed angles that 0.9.0 had taken. Now three more frames are held back, and one is sent every 12 s.
 
-**Test.** `test_a_whole_file_waits_for_its_theta_but_not_for_all_of_the_silence`. It replaces the case of `test_a_closed_file_has_ended_only_if_it_shows_that` that demanded the whole wait.
+**Cost.** Such a file's tail is over 45 s. Angles that come 45 to 60 s after it was closed are missed by `--follow`, unless `--quiet-s` is longer. `watch` sends such a file again. No wait covers every writer, since a file that will never get its angles is the same as one that has not got them yet.
+
+**Test.** `test_a_whole_file_waits_for_its_theta_but_not_for_all_of_the_silence`. `test_angles_that_come_20_s_after_the_last_frame_are_not_missed` runs it. The first replaces the case of `test_a_closed_file_has_ended_only_if_it_shows_that` that demanded the whole wait.

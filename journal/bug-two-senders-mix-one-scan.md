@@ -16,14 +16,25 @@ The first form of the hold failed now and then: the joiner took its count from a
 
 A sender that awaits each frame, or speaks plain HTTP, meets a saved frame only after its last gap. So `coordinator/core/joins.py` holds a joined scan's slices for the same time, and stores report each refused projection.
 If one from before the join is refused while others are being added, the scan fails by name, once it has taken all its frames. A single refusal after which frames go on is forgiven, since those are a live first sender's.
-The client marks its first frame of each kind with a header, and a refusal of that never counts.
+The client says in a header whether it has added a projection, and only then does its refusal count. If it learns that afterwards, it sends the refused frame again.
+
+Four more ways to a mixture were closed later:
+
+| Way | Now |
+|---|---|
+| Both opened the scan empty | That is a join too, unless the sender says that it has a share of one acquisition, as `simulate` does |
+| Both run at once over plain HTTP | A slot that was filled after the join may be the sender's own. Eight refusals among 17 neighbours count as repeated. A shorter run, with no refusal elsewhere, counts as one |
+| The second has the client of 0.9.0 | Its `submit` compares by resending. So a store counts its refusals only once the same connection has added a projection |
+| The refusing store reports late, or dies | It writes the refusal to the ledger before it answers 409, and the leader reads those before a joined scan's first slice. Waiting for all stores' reports would have ended when one was given up on |
 
 No frame of a single acquisition is ever refused, in any order, from any number of senders.
 
 **What is left.** The script's second sender sends exactly the missing frames, and stops. With the first acquisition's pixels, the same calls are a resumption that 0.9.0's manual allows ("any frame, in any order").
 So no rule on the calls can refuse the one and accept the other. Nor can one on the pixels: the mixture is itself a possible acquisition, whose sender would make the same requests, byte for byte.
-The join and any doubt are in the scan's header, which earlier releases ignore, so they outlast a takeover. A store's report is only a hint: if it does not reach a leader within the wait, the scan turns final, and only its sender's 409 tells.
-Senders that all open a scan before its first projection are not judged. That is how several share one, and each such scan would have to wait.
+The join and any doubt are in the scan's header, which earlier releases ignore, so they outlast a takeover.
+The script passes if the second `open` or a frame is refused, or if no slice is final within 40 s. Each of those would equally hit that sound resumption, or two senders of a half each. So it stays as an expected failure.
+Likewise, one refusal of a slot that was filled after the join, with no header, is what a single sender gives that repeats its `open` and retakes a frame.
+A client of 0.9.0 that adds on some connections, and is refused only on others, is missed.
 A series is taken in order, so its volumes do not wait, and only repeated refusals stop it.
 
 | Option | Why not |
@@ -36,6 +47,6 @@ A series is taken in order, so its volumes do not wait, and only repeated refusa
 | Any 409 fails a joined scan | A retake that was refused at once would end a sound scan |
 
 **Cost.** Joining an unfinished scan takes three more requests, and up to three acknowledgements in turn. A resumed scan's last frame waits for 1 to 10 s, unless a saved projection has matched by then.
-Its slices then wait for 1 to 11 s. A sound scan can fail, and need a re-run, if a sender over plain HTTP without that header is refused twice while the first is live, or once in its last second.
+The slices of any scan that is opened twice wait for 1 to 11 s. A store may now write 16 small values of an open scan in the ledger. A sound scan can fail, and need a re-run, if a sender over plain HTTP without that header is refused twice while the first is live, or once in its last second.
 
-**Test.** `tests/detector/test_two_senders.py`, and `tests/coordinator/test_joining_senders.py` for the leader's part. Two tries at forcing a stale count on real nodes passed without the fix.
+**Test.** `tests/detector/test_two_senders.py`, and `tests/coordinator/test_joining_senders.py` for the leader's part. Those for senders that opened the scan empty run at 100 frames a second too. Two tries at forcing a stale count on real nodes passed without the fix.

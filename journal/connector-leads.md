@@ -18,3 +18,4 @@ Models that tested the bridges, `--follow` and `watch` of 0.9.0 from outside lef
 | The last TIFF's time changes after it was read | No longer possible, since the final check asks the cluster for nothing. `test_new_times_alone_do_not_stop_a_followed_folder` shows it |
 | Frames are written again in an SWMR file | [Fixed](bug-two-acquisitions-in-one-file.md). The random writers' "mended frame" shows it |
 | `--heights-mm` refuses scans with air above and below | [Fixed](bug-stack-trusts-empty-overlaps.md). `test_only_an_overlap_that_changes_with_height_shows_the_direction` shows it |
+| `watch --export 'out/{name}'` fails for `pin.nxs.h5` | Shown, and [fixed](bug-watch-beside-other-commands.md) |

@@ -159,5 +159,28 @@ async def test_a_refusal_that_no_store_reports_is_found_in_the_ledger(ago_s, sli
         assert scan.final_slices == slices
 
 
+async def test_a_repeated_open_does_not_overtake_a_refusal():
+    (story := Joined()).adds(5)
+    record_frames((stage := story.stage).ledger, story.scan.id, story.scan.records)
+    stage.settle()
+    async with next_term(stage) as term:
+        conflict = msgspec.msgpack.encode(Conflict(story.scan.id, "projections/9", {}))
+        await term.ledger.transact(put={ScanKeys(story.scan.id).refused + "9": conflict})
+        request = make_mocked_request("PUT", "/", match_info={"group": "g", "name": "a"})
+        with patch.object(public, "read_json", return_value=story.scan.declared):
+            await public.put_scan(term, request)
+        assert "two acquisitions" in str(term.farm.catalog.open[story.scan.id].failures.verdict)
+
+
+@pytest.mark.parametrize(("refusals", "fails"), [(10, True), (1, False)])
+def test_a_retake_that_opens_the_scan_again_after_each_refusal_is_no_resumption(refusals, fails):
+    story = Joined()
+    for index in range(refusals):
+        story.is_refused(index)
+        story.joins()
+    story.adds(20)
+    assert story.has_failed() == fails
+
+
 def test_the_wait_leaves_most_of_the_deadline():
     assert hold_s(settings(fps=0.3, deadline_s=8)) == 2

@@ -53,7 +53,7 @@ async def hear_results(term: Term, results: list[Result]) -> list[int]:
             if not scan.header.ended:
                 await term.look_for_frames(scan)  # The worker may have heard of frames from an earlier leader.
             if farm.joins.is_last_look_due(scan):
-                await _look_for_conflicts(term, scan.queued.id)
+                await look_for_conflicts(term, scan.queued.id)
             if farm.joins.holds_back(scan) or farm.publishing.must_put_off(scan, *batch):
                 put_off += places
                 continue
@@ -63,7 +63,7 @@ async def hear_results(term: Term, results: list[Result]) -> list[int]:
     return put_off
 
 
-async def _look_for_conflicts(term: Term, scan_id: str) -> None:
+async def look_for_conflicts(term: Term, scan_id: str) -> None:
     found = await term.ledger.read_prefix(ScanKeys(scan_id).refused)
     term.read_clock()
     for value in found.values():

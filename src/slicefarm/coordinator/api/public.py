@@ -11,6 +11,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from slicefarm.coordinator.api.events import get_events
+from slicefarm.coordinator.api.internal import look_for_conflicts
 from slicefarm.coordinator.api.listing import list_scans
 from slicefarm.coordinator.api.looking import outlast_viewers
 from slicefarm.coordinator.api.members import get_members, join, leave
@@ -82,6 +83,8 @@ async def put_scan(term: Term, request: web.Request) -> web.Response:
         raise _name_taken(name)
     elif not dry_run:  # A sender that joins must learn how many frames there are.
         await term.look_for_frames(scan)
+        if scan.header.joined:  # The last sender is judged first.
+            await look_for_conflicts(term, scan.id)
         term.read_clock()
         farm.joins.sender_joined(scan, is_share=request.headers.get(MIXES_HEADER) == "0")
     entry = farm.catalog.entry(name)

@@ -36,7 +36,7 @@ class _Join:
     lacking: bytes = b""
     """Empty if that is not known."""
     refused: set[int] = field(default_factory=set)
-    """Up to two projections of another sender, for which other pixels have come since."""
+    """A few projections of another sender, for which other pixels have come since."""
     retaken: set[int] = field(default_factory=set)
     """Other refused projections. Their senders may have saved the first pixels too."""
     has_long_run: bool = False
@@ -45,10 +45,18 @@ class _Join:
     refused_s: float = -math.inf
     """By the term's clock."""
     is_suspect: bool = False
+    refused_before: set[int] = field(default_factory=set)
+    """Just before it."""
 
     @property
     def refusals(self) -> int:
         return max(len(self.refused), 2 * self.has_long_run, self.is_one_run)
+
+    def follow(self, last: "_Join") -> None:
+        """A stray's refusal may happen to come just before a resumption. Twice running, it is one sender's retry."""
+        self.refused_before = last.refused
+        if last.refused_before and last.refused - last.refused_before:
+            self.refused, self.refused_s = last.refused | last.refused_before, last.refused_s
 
     def note(self, scan: Queued, conflict: Conflict, at_s: float) -> None:
         if counts := conflict.is_anothers or self._had(scan, conflict.index):
@@ -85,7 +93,10 @@ class Joins:
         ):
             self._judge(scan, is_last_chance=True)
             lacking = bytes(scan.unsaved.lacking) if isinstance(scan, Scan) else b""
-            self._latest[scan] = _Join(scan.saved_projections, self._unix_s(), lacking)
+            last, join = self._latest.get(scan), _Join(scan.saved_projections, self._unix_s(), lacking)
+            if last and last.projections == join.projections and join.at_s - last.refused_s < hold_s(scan.declared):
+                join.follow(last)
+            self._latest[scan] = join
             self._record(scan, scan.saved_projections, scan.failures.verdict == _MIXED)
 
     def frame_refused(self, conflict: Conflict) -> None:

@@ -285,7 +285,7 @@ def test_a_busy_ioc_among_even_stamps_is_no_doubt():
 
 
 @pytest.mark.parametrize("tick_s", [1 / 64, 0.001])
-@pytest.mark.parametrize("ticks", [0.5, 0.8, 1.02, 1.28, 1.6, 2.37, 2.67, 3.4])
+@pytest.mark.parametrize("ticks", [0.5, 0.8, 1.05, 1.28, 1.6, 2.37, 2.67, 3.4])
 def test_a_coarse_clock_costs_no_frame_and_hides_no_ignored_trigger(tick_s, ticks):
     def take(ignored, phase):
         times = itertools.accumulate(ticks * (1 + 0.03 * math.sin(index / 32 + phase)) for index in range(302))
@@ -296,3 +296,10 @@ def test_a_coarse_clock_costs_no_frame_and_hides_no_ignored_trigger(tick_s, tick
 
     for phase in range(6):
         assert not take(300, phase)[0] and take(40 + 37 * phase, phase)[1]
+
+
+@pytest.mark.parametrize("period_s", [0.0156, 0.001])
+def test_a_steady_period_of_one_tick_is_no_coarse_clock(period_s):
+    beamline = Beamline("None", "None", variables=FLY | {"NumAngles": 300})
+    beamline.scan(steps_s=[period_s * (1 + (index == 150)) for index in range(300)])
+    assert beamline.stop() == {0: projections(*range(150, 300))}

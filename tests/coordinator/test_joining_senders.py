@@ -96,7 +96,7 @@ def test_a_paused_sender_goes_on_after_a_retake_that_added_nothing():
 
 def test_refusals_of_the_joiners_own_frames_or_from_before_it_show_nothing():
     (story := Joined()).adds(20)
-    story.is_refused(12, 13, 15)
+    story.is_refused(12, 13)
     story.is_refused(0, 1, ago_s=3)
     assert not story.has_failed()
 
@@ -129,7 +129,8 @@ def test_two_acquisitions_that_opened_an_empty_scan_do_not_complete_it():
     ids=["they meet", "they race", "one retake", "two early retakes", "scattered retakes"],
 )
 def test_senders_that_say_nothing_of_themselves_show_by_a_run_of_refusals(before, refused, fails):
-    (story := Joined(0)).adds(before)
+    story = Joined(0)
+    story.stage.save(story.scan, list(story.scan.unsaved)[:before])
     story.is_refused(*refused)
     story.adds(30)
     assert story.has_failed() == fails
@@ -180,6 +181,20 @@ def test_a_retake_that_opens_the_scan_again_after_each_refusal_is_no_resumption(
         story.joins()
     story.adds(20)
     assert story.has_failed() == fails
+
+
+def test_a_lone_sender_may_open_twice_and_retake_its_last_two_frames():
+    (story := Joined(0)).adds(30)
+    story.is_refused(28, 29)
+    assert not story.has_failed()
+
+
+def test_old_refusals_on_a_clock_that_nobody_can_read_show_nothing():
+    (story := Joined()).adds(20)
+    for index in 3, 7:
+        old = Conflict(story.scan.id, f"projections/{index}", {"gone": 5}, unix_s=story.stage.farm.unix_s - 10)
+        story.stage.farm.joins.frame_refused(old)
+    assert not story.has_failed()
 
 
 def test_the_wait_leaves_most_of_the_deadline():

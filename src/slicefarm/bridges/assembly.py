@@ -138,7 +138,8 @@ class LiveScan(msgspec.Struct, kw_only=True):
 
     def was_stopped_before(self, kind: FrameKind) -> bool:
         """It is a series that was seen to end early, and all its frames of that kind were to come last."""
-        is_short = self.settings and self.counts["projections"] < self.settings.angles and not self.may_lack_its_last
+        turning = self.geometry.turning
+        is_short = turning and self.counts["projections"] < turning[2] and not self.may_lack_its_last
         never_came = sum(each == kind for each, _ in self.lost.get(NEVER_CAME, ()))
         return bool(is_short) and 0 < never_came == self.counts[kind]
 

@@ -58,14 +58,21 @@ async def find_previous(client: AsyncClient, spool: Spool, scan: LiveScan, kinds
 
 async def find_stand_ins(client: AsyncClient, spool: Spool, series: LiveScan, kind: FrameKind) -> tuple[str, list[int]]:
     """For a series that was stopped before its only flats or darks: a lender, and one of its frames for each slot."""
-    latest = next(iter(spool.state.lenders.before(series, kind, spool.state.assembly.scans)), None)
-    if not isinstance(latest, Lender):
-        raise invalid(f"No previous scan on the cluster has {kind} for it.")
-    if refusal := await _lend(client, spool, latest, series, kind, previous := Previous()):
-        raise invalid(refusal)
-    theirs = (await client.recipe(latest.name)).settings
-    sound = previous.parts.get(kind) or sorted({*range(theirs.count(kind))} - {*getattr(theirs, f"skip_{kind}")})
-    return latest.name, list(itertools.islice(itertools.cycle(sound[-series.counts[kind] :]), series.counts[kind]))
+    earlier = spool.state.lenders.before(series, kind, spool.state.assembly.scans)
+    for lender in itertools.takewhile(lambda each: isinstance(each, Lender), earlier):
+        if kind == "darks" and lender.shape not in (None, series.shape):
+            continue
+        try:
+            if refusal := await _lend(client, spool, lender, series, kind, previous := Previous()):
+                raise invalid(refusal)
+            theirs = (await client.recipe(lender.name)).settings
+        except Problem as problem:
+            if problem.code not in ("deleted", "unknown_scan"):
+                raise
+            continue
+        sound = previous.parts.get(kind) or sorted({*range(theirs.count(kind))} - {*getattr(theirs, f"skip_{kind}")})
+        return lender.name, list(itertools.islice(itertools.cycle(sound[-series.counts[kind] :]), series.counts[kind]))
+    raise invalid(f"No previous scan on the cluster has {kind} for it.")
 
 
 async def lacking_frames(client: AsyncClient, lender: str, kind: FrameKind) -> dict[int, Problem]:

@@ -112,7 +112,7 @@ class Uploader:
                 await self._strike_saved_from_lost(scan, settings)
             if (taken := scan.counts["projections"]) < settings.angles and not scan.may_lack_its_last:
                 await self._retrying(lambda: self._client.finish(scan.name, taken))
-                await self._lend_what_never_came(scan, settings)
+            await self._lend_what_never_came(scan, settings)
         except Problem as problem:
             if scan.ended and not (scan.settings or any(self._spool.buffer.holds(it) for *_, it in scan.unsaved())):
                 self._report.vanished(scan)

@@ -44,7 +44,7 @@ _LOOK_S = 0.25
 _TIMED_S = 0.5
 """The writer is watched for this long, to tell the cluster its rate."""
 _TOLD_AFTER_S = 3
-_SPARE_FRAMES, _SPARE_EVERY_S = 3, 12
+_SPARE_FRAMES, _SPARE_EVERY_S = 4, 12
 """While a file may still get its angles, so many more frames are held, and sent in turn to prevent a stall."""
 _NO_END = "It does not show whether its scan has ended, so it is sent once it stops changing. See --planned."
 _AFRESH = "submit the file under a new name, without --follow"
@@ -190,9 +190,10 @@ class Follower:
         await self._reuse.send_frames(self._client, self._scan, settings)
         async with together() as tasks:
             is_judged, self._put_s = asyncio.Event(), time.monotonic()
-            tasks.create_task(self._send_spares(is_judged))
+            unsaved = [frame for frame in own if frame not in saved]
+            tasks.create_task(self._send_spares(is_judged, but=unsaved[-1:]))
             held = 1 + _SPARE_FRAMES * self._growing.may_get_theta
-            await self._send(planned, [frame for frame in own if frame not in saved], but=held)
+            await self._send(planned, unsaved, but=held)
             fault = _RETAKEN if self._growing.is_retaken else await self._judge(declared)
             is_judged.set()
         if fault:
@@ -205,14 +206,18 @@ class Follower:
             await self._put(*self._held.pop(0))
         return settings
 
-    async def _send_spares(self, is_judged: asyncio.Event) -> None:
+    async def _send_spares(self, is_judged: asyncio.Event, but: list[Frame]) -> None:
         while not is_judged.is_set():
-            if self._held[1:] and time.monotonic() > self._put_s + _SPARE_EVERY_S:
-                await self._put(*self._held.pop(0))
+            spares = [at for at, (frame, _) in enumerate(self._held[:-1]) if frame not in but]
+            if spares and time.monotonic() > self._put_s + _SPARE_EVERY_S:
+                await self._put(*self._held.pop(spares[0]))
             await wait_until_set(is_judged, _LOOK_S)
 
     async def _send(self, planned: FileScan, frames: list[Frame], but: int) -> None:
-        """Each as it turns whole, `but` for so many of the last, which it holds."""
+        """Each as it turns whole, `but` for so many of the last, which it holds.
+
+        It then holds the last in the list too. Another follower may find them in another order, but holds that one.
+        """
         wanted, still, at_s = dict.fromkeys(frames), _Stillness(), 0.0
         room = asyncio.Semaphore(frames_held(planned.settings))
         async with together() as sending:
@@ -224,7 +229,7 @@ class Follower:
                 try:
                     while found := await self._in_thread(functools.partial(next, whole, None)):
                         del wanted[found[0]]
-                        if len(wanted) < but:
+                        if len(wanted) < but or (but and found[0] == frames[-1]):
                             self._held.append(found)
                             continue
                         await room.acquire()

@@ -38,15 +38,12 @@ def with_recipe_of(begun: Recipe, own: ScanSettings, choices: Choices) -> ScanSe
     return own
 
 
-def lenders_of(begun: Recipe, today: Reuse) -> Reuse:
-    """In place of today's. Whether flats or darks are lent at all decides how the file is read, so that stays."""
-
+def lenders_of(begun: Recipe) -> Reuse:
     def lender(what: FrameKind | Literal["centre"]) -> str | None:
         notes = (note for note in begun.settings.notes if note.startswith(lent_note(what)))
         return next((note.removeprefix(lent_note(what)).removesuffix(".") for note in notes), None)
 
-    frames = {f"{kind}_from": lender(kind) or name for kind, name in today.lenders.items()}
-    return Reuse(center_from=lender("centre"), **frames)
+    return Reuse(center_from=lender("centre"), flats_from=lender("flats"), darks_from=lender("darks"))
 
 
 def declarations(

@@ -123,6 +123,9 @@ class Unattended:
                 for other in earlier if state == _FREE else ():
                     if ("projections", 0) in (new := await self._new_beginning(guard, other)) and len(new) > 1:
                         raise half_retaken(self._growing.path, f"it begins with new frames, but ends as {other} does")
+                if state in _UNFINISHED and await self._sends_as_it_began(scan):
+                    await self._write_note(scan, " ".join(now._replace(flags="other")))
+                    return scan
                 if is_its := state == _FREE or await self._is_of(guard, scan, state, now):
                     if state == "cancelled":  # If a follower did that for the file's faults, they are told again.
                         await (await self._follower(scan)).vet(guard.source)
@@ -135,13 +138,22 @@ class Unattended:
                     if phase != "quiet" and await self._new_beginning(guard, scan):
                         return None
                     earlier.append(scan)
-                if state == "stalled" or (state in _UNFINISHED and not is_its and await self._is_stale(guard, scan)):
+                if state == "stalled" or (state in _UNFINISHED and not is_its and await self._note(scan) == _FOLLOWED):
                     await self._give_up(guard.source, scan)
         raise AssertionError("the names never end")
 
-    async def _is_stale(self, guard: Guard, scan: str) -> bool:
-        """Of a running scan that differs from its file. Otherwise `submit` may be sending it with other flags."""
-        return await self._note(scan) == _FOLLOWED or await self._differs(guard, scan, ("projections", 0))
+    async def _sends_as_it_began(self, scan: str) -> bool:
+        """For a followed scan that borrows other kinds of frame than today's flags do."""
+        borrowed = lenders_of(await self._client.recipe(scan)).lenders
+        if borrowed.keys() == self._reuse.lenders.keys() or await self._note(scan) != _FOLLOWED:
+            return False
+        try:
+            with Guard(self._growing.path, replace(self._growing.choices, reused=frozenset(borrowed))) as guard:
+                return await self._sends(guard, scan)
+        except Problem as problem:
+            if problem.code != "invalid":
+                raise
+            return False
 
     async def _sends(self, guard: Guard, scan: str) -> bool:
         """False if the scan turns out to have other frames or settings."""
@@ -158,7 +170,7 @@ class Unattended:
             await self._write_note(scan, _GIVEN_UP if gives_up else _FOLLOWED)
 
         try:
-            lenders = lenders_of(await self._client.recipe(scan), self._reuse)
+            lenders = lenders_of(await self._client.recipe(scan))
         except Problem as problem:
             if problem.code != _FREE:
                 raise
@@ -169,7 +181,8 @@ class Unattended:
             if lenders == self._reuse or problem.status == 503:
                 raise
             reuse = await reuse_for(self._client, scan, self._reuse)
-        growing = GrowingScan(self._growing.path, self._growing.choices, self._growing.planned)
+        choices = replace(self._growing.choices, reused=frozenset(reuse.lenders))
+        growing = GrowingScan(self._growing.path, choices, self._growing.planned)
         return Follower(self._client, scan, growing, reuse, self._quiet_s, record=record, keeps_recipe=True)
 
     async def _names(self) -> AsyncIterator[tuple[str, str]]:

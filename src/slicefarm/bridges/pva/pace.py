@@ -39,7 +39,7 @@ class Pace:
     def __init__(self) -> None:
         self.unproved: list[Tick] = []
         """The latest frames, which lag or are too few to judge."""
-        self.is_broken = False
+        self.is_broken = self._is_coarse = False
         self._proved = deque[Tick](maxlen=3)
         self._intervals_s = deque[float](maxlen=_MOST_INTERVALS)
 
@@ -107,6 +107,10 @@ class Pace:
     def _judge(self, tick: Tick, is_counted: bool = False) -> None:
         self.unproved.append(tick)
         period_s = self._period_s()
+        if len(self._intervals_s) < _MOST_INTERVALS and is_one_tick(period_s):  # A coarse clock soon skips a tick.
+            each_s = *self._intervals_s, *_intervals_s([self._proved[-1], self.unproved[0]])
+            self._is_coarse |= any(abs(it / period_s - 1) > _CAUGHT_UP for it in each_s)
+        self._is_coarse |= len(self._intervals_s) >= _SETTLED and is_one_tick(period_s) and self.is_uneven
         has_settled = (off := self._off_the_old_beat()) is not None and off < 1
         if period_s <= 0 or has_settled or not (self._lags(period_s) or self._has_only_drifted(period_s)):
             if len(self.unproved) == 1 and not is_counted:  # Frames that catch up say nothing of the period.
@@ -205,13 +209,10 @@ class Pace:
         return jitter < _JITTER and self._lag(period_s) >= least + lost * drift
 
     def _jitter(self, period_s: float) -> float:
-        if is_one_tick(period_s) and any(abs(each / period_s - 1) > _CAUGHT_UP for each in self._every_interval_s()):
+        if self._is_coarse:
             return 1
         beats = [each / period_s for each in self._intervals_s]
         return sorted(abs(each - max(round(each), 1)) for each in beats)[len(beats) * 2 // 3]
-
-    def _every_interval_s(self) -> list[float]:
-        return [*self._intervals_s, *_intervals_s([*self._proved, *self.unproved[:1]])]
 
     def _lag(self, period_s: float) -> float:
         return max(_lag(tick, self.unproved[-1], period_s) for tick in self._proved)

@@ -6,6 +6,7 @@ Requests do not say who sends them, so a refusal counts if projections were bein
 """
 
 import math
+from collections import deque
 from collections.abc import Callable, MutableMapping
 from dataclasses import dataclass, field
 from weakref import WeakKeyDictionary
@@ -47,6 +48,8 @@ class _Join:
     is_suspect: bool = False
     refused_before: set[int] = field(default_factory=set)
     """Just before it."""
+    gaps: deque[tuple[float, bytes]] = field(default_factory=deque)
+    """What the scan lacked at its latest changes, with their times."""
 
     @property
     def refusals(self) -> int:
@@ -67,10 +70,24 @@ class _Join:
             self.retaken.add(conflict.index)
             near = self.retaken.intersection(range(conflict.index - REFUSED_RUN, conflict.index + REFUSED_RUN + 1))
             self.is_one_run = 1 < len(self.retaken) == len(near) == max(near) - min(near) + 1
+            self.is_one_run &= self._may_have_met_at(scan, near)
             self.has_long_run |= len(near) >= REFUSED_RUN
             counts = self.is_one_run or self.has_long_run
         if counts:
             self.refused_s = max(self.refused_s, at_s)
+
+    def note_gaps(self, scan: Scan) -> None:
+        if not self.gaps or self.gaps[-1][1] != scan.unsaved.lacking:
+            self.gaps.append((scan.silent_since_s, bytes(scan.unsaved.lacking)))
+        while len(self.gaps) > 2 and self.gaps[1][0] < scan.silent_since_s - hold_s(scan.declared):
+            self.gaps.popleft()
+
+    def _may_have_met_at(self, scan: Queued, indexes: set[int]) -> bool:
+        """Two senders meet inside the scan, at slots that have only just been filled."""
+        if not (isinstance(scan, Scan) and self.gaps) or indexes & {0, scan.settings.angles - 1}:
+            return False
+        lacked = self.gaps[0][1]
+        return not any(lacked) or any(lacked[scan.settings.position("projections", index)] for index in indexes)
 
     def _had(self, scan: Queued, index: int) -> bool:
         if not (isinstance(scan, Scan) and self.projections):
@@ -96,13 +113,16 @@ class Joins:
             last, join = self._latest.get(scan), _Join(scan.saved_projections, self._unix_s(), lacking)
             if last and last.projections == join.projections and join.at_s - last.refused_s < hold_s(scan.declared):
                 join.follow(last)
+            if isinstance(scan, Scan):
+                join.note_gaps(scan)
             self._latest[scan] = join
             self._record(scan, scan.saved_projections, scan.failures.verdict == _MIXED)
 
     def frame_refused(self, conflict: Conflict) -> None:
         """It may be told late, out of order and more than once."""
         scan = self._catalog.in_memory(conflict.scan_id)
-        at_s = self._unix_s() - (self._clocks.since(conflict.at, self._unix_s()) or 0)
+        ago_s = self._clocks.since(conflict.at, now_s := self._unix_s())
+        at_s = min(conflict.unix_s or now_s, now_s) if ago_s is None else now_s - ago_s
         if isinstance(scan, Queued) and (join := self._join_of(scan)) and at_s >= join.at_s:
             join.note(scan, conflict, at_s)
             self._judge(scan)
@@ -143,6 +163,8 @@ class Joins:
         """If frames go on long after a single refusal, its sender has given up, and they are the earlier sender's."""
         if not (join := self._adding(scan)):
             return
+        if isinstance(scan, Scan):
+            join.note_gaps(scan)
         near_s, is_repeated, now_s = hold_s(scan.declared), join.refusals > 1, self._unix_s()
         added_ago_s = [self._fleet.now_s - scan.silent_since_s]
         if isinstance(scan, Scan) and join.refusals:  # Its last frame may have been heard of late.

@@ -31,6 +31,8 @@ class Conflict(msgspec.Struct, frozen=True, array_like=True):
     at: Moment
     is_anothers: bool = False
     """Its sender says that the saved one is not its own."""
+    unix_s: float = 0
+    """By the store's wall clock, for a leader that can read none of the others."""
 
     @property
     def index(self) -> int:

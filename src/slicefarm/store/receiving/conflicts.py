@@ -3,6 +3,7 @@
 A refusal is in the ledger before its sender hears of it. So the leader finds it, however late this store reports.
 """
 
+import time
 from collections import deque
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
@@ -50,12 +51,12 @@ class Conflicts:
                 client.has_added = True
             for connection, slot in refused:
                 clients.append(client := self._old_client(connection, scan_id))
-                client.refused.append(Conflict(scan_id, slot, self.outbox.now()))
+                client.refused.append(Conflict(scan_id, slot, self.outbox.now(), unix_s=time.time()))
             for client in (client for client in clients if client.has_added):
                 conflicts += client.refused
                 client.refused.clear()
         elif mixes != "0":
-            conflicts = [Conflict(scan_id, slot, self.outbox.now(), mixes == "1") for _, slot in refused]
+            conflicts = [Conflict(scan_id, slot, self.outbox.now(), mixes == "1", time.time()) for _, slot in refused]
         if conflicts:
             self.outbox.frames_refused(conflicts)
             keys = ScanKeys(scan_id)

@@ -7,7 +7,7 @@ The first was a known issue. A model that tested the bridges from outside found 
 **Cause.** A jump that could not be proved counted as none. And the period was the median interval, which on a coarse clock is a whole number of ticks.
 
 **Fix.** Every stretched interval is fitted. Unless a step is ruled out, the log names the projection, and the exit status is 3. It is ruled out if the promptest frames keep the old beat, on a ramp, and in a slow scan that stops for each angle.
-Where intervals have two lengths, the period is their mean. Where the usual one is a single tick of 1 ms or 1/64 s, no frame is set aside, and the scan is in doubt.
+Where intervals have two lengths, the period is their mean. Where the usual one is a single tick of 1 ms or 1/64 s, and one of the first 64 is not, no frame is set aside, and the scan is in doubt.
 
 Of 60 simulated scans of 300 frames with an ignored trigger, and 60 without:
 
@@ -25,6 +25,6 @@ Of 60 simulated scans of 300 frames with an ignored trigger, and 60 without:
 After these runs, stamps as uneven as the fourth row's were made a doubt by themselves.
 A first version doubted 40 of the last row's sound scans, and many step scans.
 
-**What is left.** The doubted frames keep their slots, since setting them aside would spoil the sound scans of the last column. With just under two or three ticks a frame, up to 2 of 18 ignored triggers were not named.
+**What is left.** A clock that first skips a tick later than that looks just like an ignored trigger, and the rest is set aside. The doubted frames keep their slots, since setting them aside would spoil the sound scans of the last column. With just under two or three ticks a frame, up to 2 of 18 ignored triggers were not named.
 
 **Tests.** The last three of `tests/bridges/test_order.py`.

@@ -23,9 +23,10 @@ Four more ways to a mixture were closed later:
 | Way | Now |
 |---|---|
 | Both opened the scan empty | That is a join too, unless the sender says that it has a share of one acquisition, as `simulate` does |
-| Both run at once over plain HTTP | A slot that was filled after the join may be the sender's own. Eight refusals among 17 neighbours count as repeated. A shorter run, with no refusal elsewhere, counts as one |
+| Both run at once over plain HTTP | A slot that was filled after the join may be the sender's own. Eight refusals among 17 neighbours count as repeated. A shorter run counts as one if its slots have just been filled, lie inside the scan, and no other is refused |
+| It opens the scan again after a refusal | The leader reads the ledger's refusals before each join. Those from just before two joins in a row still count |
 | The second has the client of 0.9.0 | Its `submit` compares by resending. So a store counts its refusals only once the same connection has added a projection |
-| The refusing store reports late, or dies | It writes the refusal to the ledger before it answers 409, and the leader reads those before a joined scan's first slice. Waiting for all stores' reports would have ended when one was given up on |
+| The refusing store reports late, or dies | It writes the refusal to the ledger before it answers 409, and the leader reads those before a joined scan's first slice. Waiting for all stores' reports would have ended when one was given up on. A note whose clocks nobody can read goes by its wall clock: taken as new, it failed a sound series |
 
 No frame of a single acquisition is ever refused, in any order, from any number of senders.
 

@@ -9,11 +9,13 @@ from msgspec.structs import replace
 
 from slicefarm.bridges import bridge as running
 from slicefarm.bridges import spool
+from slicefarm.bridges.assembly import References
 from slicefarm.bridges.choices import Choices
 from slicefarm.bridges.dectris.leading import superseded
 from slicefarm.bridges.dectris.memory import Part, SeriesOptions
 from slicefarm.client import AsyncClient
 from slicefarm.net.loops import run_together
+from tests.bridges import test_delivery
 from tests.bridges.beamline import Beamline
 from tests.bridges.rig import CENTER, new_scan
 from tests.bridges.test_dectris_bridge import send, series
@@ -148,3 +150,20 @@ def test_a_scan_that_may_have_the_next_ones_flats_is_named(between, is_doubted):
 def test_earlier_flats_stay_only_if_they_fit_beside_the_retake(lengths, replaced):
     waiting = [Part("flats", number, "", list(range(length))) for number, length in enumerate(lengths)]
     assert [part.series_id for part in superseded(waiting, SeriesOptions(counts={"flats": 20}))] == replaced
+
+
+async def test_a_scan_whose_darks_a_restart_cut_off_waits_until_it_is_lent_others(farm, bridges, monkeypatch):
+    lender, scan = new_scan(), new_scan()
+    assert await run(farm, bridges, [lender]) == 0
+    scan.frames["darks"] = []
+    monkeypatch.setattr(test_delivery, "References", lambda n, frames: References(n or 3, frames, were_taken=True))
+    assert await run(farm, bridges, [scan]) == 3 and bridges.held_files()
+    assert await run(farm, bridges, darks_from=lender.name) == 0
+    farm.wait(scan, "complete")
+
+
+def test_a_series_counts_as_stopped_early_whatever_length_it_is_declared_with():
+    (beamline := Beamline("Start", "End")).assembly.chosen = {"window": 4}
+    beamline.scan(abort_at=7)
+    beamline.stop()
+    assert list(filter(beamline.assembly.scans[0].was_stopped_before, ["flats", "darks"])) == ["darks"]

@@ -13,6 +13,9 @@ OPEN_BUGS = {
         Plain("test_copies.py::test_a_store_that_is_nine_tenths_full_has_room_for_a_third_copy"),
     ],
     "Two senders can mix one scan": [*shared("detectors/two_senders_mix_one_scan")],
+    "A sound scan can fail as a mixture": [
+        Plain("test_senders.py::test_a_lone_sender_that_opened_twice_may_retake_two_recent_neighbours"),
+    ],
     "A bridge's series can wait for flats or darks that were never taken": [
         Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),
     ],

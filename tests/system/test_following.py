@@ -239,3 +239,14 @@ def test_new_times_alone_do_not_stop_a_followed_folder(run):
     for path in run.path.iterdir():
         os.utime(path, (0, path.stat().st_mtime - 1))
     assert run.has_the_files_slices()
+
+
+def test_a_scan_that_awaits_its_angles_keeps_its_last_projection_back_and_does_not_stall(run):
+    run.start(writers.tomoscan, theta=None)
+    run.write(12)
+    run.follow()
+    run.until_saved(8)
+    run.write()
+    run.until_saved(29)
+    assert run.farm.ask("GET", f"{scan_path(run.name)}/projections/24").status_code == 409
+    assert run.status()["state"] == "acquiring"

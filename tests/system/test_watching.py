@@ -319,12 +319,13 @@ def test_the_end_of_a_name_chooses_no_format(watch, tmp_path):
     assert {path.parent.name for path in tmp_path.glob("stacks/*/*.tif*")} == {"pin_nxs", "rod_npy", "0.5mm"}
 
 
-def test_a_scan_that_is_begun_keeps_its_lender(watch, tmp_path):
+@pytest.mark.parametrize("has_one", [True, False])
+def test_a_scan_that_is_begun_keeps_its_lender(watch, tmp_path, has_one):
     for seed in 1, 2:
         path = watch.write("lender.h5", seed).rename(tmp_path / "lender.h5")
         succeeds("submit", path, "--scan", f"{watch.group}/{seed}", "--center", 15.5, "--cluster", watch.farm.file)
     with contextlib.closing(writers.tomoscan(watch.folder / "rock.h5")) as writer:
-        with watch.running("--planned-flats", 4, "--darks-from", f"{watch.group}/1"):
+        with watch.running("--planned-flats", 4, *["--darks-from", f"{watch.group}/1"] * has_one):
             list(itertools.islice(writer, 12))
             watch.until_saved("rock", 8)
         with watch.running("--planned-flats", 4, "--darks-from", f"{watch.group}/2"):

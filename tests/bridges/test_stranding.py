@@ -165,5 +165,5 @@ async def test_a_scan_whose_darks_a_restart_cut_off_waits_until_it_is_lent_other
 def test_a_series_counts_as_stopped_early_whatever_length_it_is_declared_with():
     (beamline := Beamline("Start", "End")).assembly.chosen = {"window": 4}
     beamline.scan(abort_at=7)
-    beamline.stop()
+    beamline.sequencer.gave_up_waiting()
     assert list(filter(beamline.assembly.scans[0].was_stopped_before, ["flats", "darks"])) == ["darks"]

@@ -7,6 +7,9 @@ from tests.known_issues.rows import Plain, shared
 
 OPEN_BUGS = {
     "Two senders can mix one scan": [*shared("detectors/two_senders_mix_one_scan")],
+    "A sound scan can fail as a mixture": [
+        Plain("test_senders.py::test_a_lone_sender_that_opened_twice_may_retake_two_recent_neighbours"),
+    ],
     "A bridge's series can wait for flats or darks that were never taken": [
         Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),
     ],

@@ -246,7 +246,7 @@ class ManifestWriter:
         able = [store for store in staying if not self._hedger.suspects(store)]
         candidates, self._domain_of = self._hedger.best_first(staying), failure_domains(self._farm.fleet.members, able)
         members, others = self._farm.fleet.members, self._farm.fleet.unlikely_to_hold(scan.id)
-        candidates.sort(key=lambda store: (self._hedger.suspects(store), store in others))
+        candidates.sort(key=lambda it: (self._hedger.suspects(it), it not in scan.manifest_holders, it in others))
         candidates = [store for store in candidates if members.machines([store, *beside]) > len(beside)]
         async with asyncio.timeout(within_s):
             return [*await self._hedger.ask(candidates, write, batch.size_bytes, need=copies)]

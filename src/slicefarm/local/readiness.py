@@ -56,8 +56,14 @@ def wait_until_whole(config: ClusterConfig, timeout_s: float) -> None:
     access = operator_access(config)
     began, steady_since = time.monotonic(), math.inf
     while True:
-        asked_at = time.monotonic()
-        if lacking := _ledgers_lacking(config, access) or _lacking(config, access, [], repaired=True):
+        asked_at, lacking, loss = time.monotonic(), "", None
+        try:
+            lacking = _ledgers_lacking(config, access) or _lacking(config, access, [], repaired=True)
+        except Problem as problem:
+            if problem.code != "data_lost":
+                raise
+            loss = problem  # The operator then stops the next store, so this verdict must be steady too.
+        if lacking:
             steady_since = math.inf
             if time.monotonic() - began > timeout_s:
                 # Without a leader nobody would say which stores are down as well.
@@ -66,6 +72,8 @@ def wait_until_whole(config: ClusterConfig, timeout_s: float) -> None:
                 raise unavailable(f"After {timeout_s:g} s the cluster still waits for {lacking}.{also}")
             _forget_those_that_left(config, access)
         elif asked_at - (steady_since := min(steady_since, time.monotonic())) >= _STEADY_S:
+            if loss:
+                raise loss
             return  # Only good answers count. Time also passes while a busy leader is being asked.
         time.sleep(0.1)
 

@@ -33,6 +33,8 @@ class Declaration(msgspec.Struct, frozen=True):
     """The projections of a series that has been finished."""
     checks: list[RowCheck] = []
     """Of a series' volume 0, once that would not be computed again."""
+    is_mixed: bool = False
+    """It may hold two acquisitions."""
 
     @classmethod
     def of(cls, name: str, header: Header, settings: ScanSettings) -> "Declaration":
@@ -43,12 +45,12 @@ class Declaration(msgspec.Struct, frozen=True):
     @property
     def gist(self) -> tuple[object, ...]:
         """What can differ between those of one scan."""
-        return self.name, self.search and self.search.center, self.end, bool(self.checks)
+        return self.name, self.search and self.search.center, self.end, bool(self.checks), self.is_mixed
 
     @property
     def least_number(self) -> int:
         is_renamed = self.name.endswith(self.header.id)
-        return (self.search is not None) + (self.end is not None) + bool(self.checks) + is_renamed
+        return (self.search is not None) + (self.end is not None) + bool(self.checks) + is_renamed + self.is_mixed
 
 
 class ListedVolume(msgspec.Struct, frozen=True):

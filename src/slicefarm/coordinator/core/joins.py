@@ -127,6 +127,18 @@ class Joins:
             join.note(scan, conflict, at_s)
             self._judge(scan)
 
+    def found_mixed(self, scan: Stored) -> None:
+        """That verdict was lost with the ledger."""
+        if isinstance(scan, Queued) and not scan.header.ended:
+            scan.failures.verdict = _MIXED
+            self._record(scan, 0, True)
+
+    def is_mixed(self, scan: Stored) -> bool:
+        """A running scan's suspicion may still pass."""
+        is_suspect = bool(scan.header.joined and scan.header.joined[1])
+        is_judged = isinstance(scan, Queued) and scan.failures.verdict == _MIXED
+        return is_judged or (is_suspect and scan.header.phase == "stalled")
+
     def is_last_look_due(self, scan: Scan) -> bool:
         """Before its first slice, the shell must read the refusals that no store has reported."""
         return not scan.final_slices and bool(self._adding(scan.queued)) and not self.holds_back(scan)

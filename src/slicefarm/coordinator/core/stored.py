@@ -34,6 +34,8 @@ class Stored(ABC):
         """Of the volumes that this leader has published slices of, until the stores have all those publications."""
         self.compacted = False
         """These very records are in its manifest."""
+        self.manifest_holders: tuple[str, ...] = ()
+        """At its last audit. The next goes there too, or a backup of one store after another could miss both."""
         self.moves = 0
         """How often a record has got other holders."""
         self.silent_since_s = 0.0

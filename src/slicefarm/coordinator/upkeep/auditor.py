@@ -216,6 +216,7 @@ class Auditor:
         is_named = MANIFEST_SLOT in records
         if began.ended and not is_named and (spare := spare_manifest(listings)):
             records[MANIFEST_SLOT] = spare
+        scan.manifest_holders = records[MANIFEST_SLOT].holders if MANIFEST_SLOT in records else ()
         await declare(self._term, scan, listings)
         if began.ended and self._farm.config.archive_dir and sound_copies(listings, "archiving"):
             self._farm.upkeep.archiving_requested(scan)  # A rebuilt ledger has forgotten that.

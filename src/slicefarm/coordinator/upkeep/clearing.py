@@ -29,9 +29,11 @@ async def keep_clearing(term: Term) -> NoReturn:
         for scan in [scan for scan in term.farm.catalog.active() if staffing.may_have_ended(scan)]:
             with complaints.noting(f"Cannot tell whether {scan.name!r} ended before the restore", Exception):
                 if await _never_ended(term, scan):
+                    declaration = await read_declaration(term, scan.id, await term.salvage.listings(scan.header))
+                    if declaration and declaration.is_mixed:
+                        term.farm.joins.found_mixed(scan)
                     if isinstance(scan, Series):
-                        listings = await term.salvage.listings(scan.header)
-                        await end_as_declared(term, scan, await read_declaration(term, scan.id, listings))
+                        await end_as_declared(term, scan, declaration)
                     if await stores_know_more(term, scan):
                         for each in (*scan.sources, scan):
                             await catch_up(term, each)

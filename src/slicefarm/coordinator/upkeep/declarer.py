@@ -25,6 +25,8 @@ async def declare(term: Term, scan: Stored, listings: Mapping[str, Listing]) -> 
     """What none of these listings has, one gets. The audit that asks then makes the other copies."""
     if (header := scan.header).ended:
         return
+    if term.farm.catalog.indexes.may_lack_records(header) and not sound_copies(listings):
+        return  # It may have been deleted since the backup, and a new folder would contradict that.
     lacking = list[BlobBatch]()
     is_first_rest = takes_frames(header) and header.phase == "stalled" and not header.is_labelled
     if _is_worth_declaring(scan) and not is_inner(scan.id):
@@ -32,10 +34,10 @@ async def declare(term: Term, scan: Stored, listings: Mapping[str, Listing]) -> 
         with contextlib.suppress(Problem):  # The repairs of frames must not wait for it.
             if isinstance(scan, Series):
                 told = await read_declaration(term, scan.id, listings)
-                if (declaration := _brought_up_to_date(told, scan)).gist != (told and told.gist):
+                if (declaration := _brought_up_to_date(term, told, scan)).gist != (told and told.gist):
                     lacking.append(pack_declaration(declaration, latest))
-            elif f"declaration/{(declaration := _plain(scan)).least_number}" not in spares(listings, "declaration"):
-                lacking.append(pack_declaration(declaration))
+            elif f"declaration/{(plain := _plain(term, scan)).least_number}" not in spares(listings, "declaration"):
+                lacking.append(pack_declaration(plain))
     if is_first_rest and (angles := {slot: it for slot, it in scan.records.items() if it.angle_deg is not None}):
         lacking.append(pack_records("angles", angles))  # Stores of 0.9.0 saved none.
     with contextlib.suppress(Problem):  # The stores may be full.
@@ -49,7 +51,7 @@ async def declare_at_once(term: Term, series: Series) -> None:
     """Before an answer that no rebuilt ledger may undo. Raises a 503 if no store takes it."""
     await term.manifests.require_first(series)
     if (not series.header.ended or term.manifests.is_only_in_ledger(series)) and _is_worth_declaring(series):
-        declaration = _brought_up_to_date(None, series)
+        declaration = _brought_up_to_date(term, None, series)
         if _declared.get(series) != declaration.gist:
             await term.manifests.write_sidecar(series, pack_declaration(declaration))
             _declared[series] = declaration.gist
@@ -81,17 +83,19 @@ def _is_worth_declaring(scan: Stored) -> bool:
     return bool(scan.saved_frames or (isinstance(scan, Series) and scan.course.end))
 
 
-def _plain(scan: Stored) -> Declaration:
-    return Declaration.of(scan.name, scan.header, scan.declared)
+def _plain(term: Term, scan: Stored) -> Declaration:
+    return replace(Declaration.of(scan.name, scan.header, scan.declared), is_mixed=term.farm.joins.is_mixed(scan))
 
 
-def _brought_up_to_date(told: Declaration | None, series: Series) -> Declaration:
+def _brought_up_to_date(term: Term, told: Declaration | None, series: Series) -> Declaration:
     """What a restored ledger merely lacks is kept for the rebuild. What it contradicts is not."""
-    told, course = told or _plain(series), series.course
+    plain, course = _plain(term, series), series.course
+    told = told or plain
     checks = series.checks.stored if course.volumes.is_whole(0) else []
     may_end_there = course.end is None and course.projections.stop <= (told.end or 0)
     end = told.end if may_end_there else course.end
-    return replace(_plain(series), search=series.search or told.search, end=end, checks=checks or told.checks)
+    search, is_mixed = series.search or told.search, plain.is_mixed or told.is_mixed
+    return replace(plain, search=search, end=end, checks=checks or told.checks, is_mixed=is_mixed)
 
 
 async def _write(term: Term, scan: Stored, batch: BlobBatch, listings: Mapping[str, Listing]) -> None:

@@ -51,6 +51,8 @@ class Reviver:
             left.pop(folder, None)
         if scan.header.ended:
             return
+        if declaration and declaration.is_mixed:
+            self._farm.joins.found_mixed(scan)
         if isinstance(scan, Series):
             await self._catch_up(scan, declaration, [*filter(is_inner, folders)])
         for folder in () if scan.origin else sorted(folders):

@@ -19,5 +19,5 @@ Nodes of 0.9.0 assume the usual size. So a re-run that is accepted before `final
 **Tests.** `tests/coordinator/test_rerun_volumes.py`, and the last in `tests/system/test_series_reruns.py`.
 
 **Later finds**, by a model testing the core from outside. An incomplete re-run counted unsent frames outside its windows as saved, since it knew only of those within them. It now asks its source.
-One of a series that was finished ahead of its frames failed, on volumes that had none. It now stops at the last window with a frame. A cancelled follower's volumes counted frames beyond the series' end as saved, and now list them as missing.
+One of a series that was finished ahead of its frames failed, on volumes that had none. It now stops at the last window with a frame. A model testing that fix found that it also cut off a series that was still sending, which is refused again. A cancelled follower's volumes counted frames beyond the series' end as saved, and now list them as missing.
 Their tests are in `test_rerun_volumes.py` and `test_series_endings.py`.

@@ -240,3 +240,10 @@ def test_an_incomplete_rerun_of_a_finished_series_stops_at_the_last_window_with_
     stage.farm.segments.end_at(series, 6 * WINDOW)
     status = work_off(stage, stage.rerun("g/b", series, incomplete=True, at_once=True))
     assert (status.state, status.volumes, status.final_volumes) == ("complete", 3, 3)
+
+
+def test_it_is_refused_while_the_rest_of_those_frames_may_be_on_their_way():
+    series = acquiring(stage := Stage(), range(2 * WINDOW))
+    stage.farm.segments.end_at(series, 6 * WINDOW)
+    with pytest.raises(Problem, match="still acquiring"):
+        stage.rerun("g/b", series, incomplete=True)

@@ -82,6 +82,7 @@ def plan_rerun(
     if isinstance(source, Series) and asked.incomplete:
         begun = settings.windowing.within(source.course.projections.stop + settings.windowing.window - 1).count
         if 0 < begun < settings.windowing.within(source.reach).count:
+            _require_lost_for_good(source, asked)
             settings = replace(settings, volumes=begun)
         if missing := _missing_in_windows(source, settings, lost, has_lender=bool(lender)):
             _require_lost_for_good(source, asked)

@@ -8,4 +8,4 @@
 
 **What stays.** A segment that 0.9.0 archived, of a series that is still running at a restore, was not tried.
 
-**Check.** The script passed. Since `rebuild` brings back a running series' later frames too, it must finish the series at its whole length, and passes then.
+**Check.** The script passed. Since `rebuild` brings back a running series' later frames too, it must finish the series at its whole length, and passes then. `test_a_restored_series_that_was_old_enough_to_archive_is_whole_and_raises_no_alarm` takes those steps.

@@ -1,0 +1,16 @@
+# A lost ledger gave a running scan's publications another order
+
+A model that reviewed the promises found that `lasting_order` had gained an exception for it.
+
+**How it showed.** After `rebuild`, a running scan or series was computed anew. A reader who went on from its last number missed slices, and got others twice.
+
+**Cause.** Only the ledger had the order until there was a manifest.
+
+**Fix.** `GET publications` first saves what it is about to list, as a sidecar on two machines. That has the records, the centre, the checks and the digest of the frames.
+`rebuild` publishes those again, if the scan has the same frames. A restored ledger gives such a scan no work until it has done the same by itself. A re-run of a series gets a declaration, for the sake of its whole segments.
+
+Saving every publication would have put a write into each scan's tail, whether anyone lists it or not. Saving only the rows would have left gaps in the list until workers had filled them.
+
+**Cost.** A page with new publications waits for one small synced write, or for the first manifest. A running scan's gets 503 while no store takes writes.
+
+**Tests.** `tests/system/test_lasting_order.py`.

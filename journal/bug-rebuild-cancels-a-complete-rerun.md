@@ -1,0 +1,9 @@
+# `rebuild` called a complete re-run cancelled
+
+Found by a model that tested restores from outside. A waiter and the feed got `cancelled`, and the re-run then turned `complete`.
+
+**Cause.** A re-run that the backup had caught was cancelled before its manifest was adopted, since a stalled one loses its source.
+
+**Fix.** It is only held in the leader's memory. A deleted scan that it reads is buried after the adoption.
+
+**Test.** `test_a_rerun_that_had_completed_is_never_called_cancelled`.

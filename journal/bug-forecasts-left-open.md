@@ -36,4 +36,5 @@ The margin of 1.5 still rests on few layouts, so `test_a_fast_series_on_four_sha
 ## A rush on crowded cores
 
 With 14 nodes and the checker on four cores, a rush at four times the usual pace got refusals in up to 3.0 s, and delayed an earlier scan by 4.2 s. Every deadline was kept.
-At the usual pace, with two clusters on five cores, those were 0.4 and 0.35 s. No fix was tried. `test_a_fourfold_rush_onto_fourteen_nodes_on_four_cores_is_refused_quickly_and_delays_nobody` is expected to fail.
+At the usual pace, with two clusters on five cores, those were 0.4 and 0.35 s. With three such clusters on the four cores, one refusal took 104 s, and the run was stopped.
+[One cause is fixed](bug-refusals-wait-behind-readers.md). `test_a_fourfold_rush_onto_fourteen_nodes_on_four_cores_is_refused_quickly_and_delays_nobody` is expected to fail.

@@ -126,7 +126,12 @@ import checker.__main__
 
 
 @by_chance
-def test_a_fourfold_rush_onto_fourteen_nodes_on_four_cores_is_refused_quickly_and_delays_nobody(tmp_path):
-    broken = broken_promises(tmp_path, "overload", program=("-c", _CROWDED))
+@pytest.mark.parametrize("clusters", [1, 3])
+def test_a_fourfold_rush_onto_fourteen_nodes_on_four_cores_is_refused_quickly_and_delays_nobody(tmp_path, clusters):
+    def rush(number):
+        return broken_promises(tmp_path / str(number), "overload", program=("-c", _CROWDED))
+
+    with ThreadPoolExecutor(clusters) as pool:
+        broken = set().union(*pool.map(rush, range(clusters)))
     with the_bug():
         assert not broken & {"quick_refusal", "earlier_scans_undelayed", "deadline_met"}

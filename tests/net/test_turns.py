@@ -129,3 +129,14 @@ async def test_the_long_steps_of_many_groups_leave_the_loop_turns_for_a_write_be
         turns_after[clock.now_s] += 1
         await asyncio.sleep(0)
     assert min(turns_after[steps] for steps in (1, 2, 3)) > 20
+
+
+async def test_a_declaration_does_not_wait_behind_the_readers_of_its_group(clock):
+    shared, done = Turns(), []
+
+    def ask(method, path):
+        (request := make_mocked_request(method, path))[GROUP] = "g"
+        return shared(request, lambda _: working(clock, 0.001, 2, done, method)())
+
+    await asyncio.gather(*(ask("GET", "/v1/scans/g/a/slices/0") for _ in range(200)), ask("PUT", "/v1/scans/g/b"))
+    assert done.index("PUT") < 10

@@ -118,6 +118,6 @@ async def serve_standby(config: ClusterConfig, name: str, turns: Turns, connecti
     async def answer(_: str, message: msgspec.Raw) -> _Answer:
         asked = decode(message, _Asked)
         holder = asked.caller.holder
-        return await turns.run(holder.group if holder else None, lambda: handle(asked))
+        return await turns.run(holder.group if holder else None, lambda: handle(asked), asked.method)
 
     return await serve_rpc(connection, answer)

@@ -4,6 +4,7 @@ A client's request runs in steps, from one `await` to the next. Each step's CPU 
 group has had its part of this turn of the loop, its steps wait for a later turn, those of the oldest request first. A
 step that took far longer than that is followed by a rest of the same length, up to 0.25 s. After a longer one
 all groups rest, or their long steps would follow each other with no room for a write to the ledger.
+A group's declarations have a part of their own, so that no answer to a detector waits behind that group's readers.
 
 Polls of one scan's status that wait together share one answer. Its making begins after the last of them came, so it is
 as fresh as their own would be. They must have one token, since the leader may refuse that of a standby's client.
@@ -46,6 +47,11 @@ class _Poll(NamedTuple):
     path: str
 
 
+class _Lane(NamedTuple):
+    group: str | None
+    declares: bool
+
+
 @dataclass
 class _Share:
     spent_s: float = 0.0
@@ -54,8 +60,8 @@ class _Share:
 
 class Turns:
     def __init__(self) -> None:
-        self._shares: dict[str | None, _Share] = {}
-        """Of the groups that ran in the last turn, or are waiting."""
+        self._shares: dict[_Lane, _Share] = {}
+        """Of those that ran in the last turn, or are waiting."""
         self._arrivals, self._all_rest_until = itertools.count(), 0.0
         self._polls: dict[_Poll, asyncio.Future[web.Response | None]] = {}
 
@@ -64,7 +70,7 @@ class Turns:
         if ROLE in request:
             return await handler(request)
         if request.method != "GET" or request.body_exists or not _POLL.fullmatch(request.raw_path):
-            return await self.run(request[GROUP], lambda: handler(request))
+            return await self.run(request[GROUP], lambda: handler(request), request.method)
         key = _Poll(request[GROUP], bearer_token(request), request.raw_path)
         while first := self._polls.get(key):
             if (answer := await asyncio.shield(first)) is not None:
@@ -94,17 +100,17 @@ class Turns:
             shared.set_result(None if answer is None else _copy(answer))
         return answer
 
-    async def run(self, group: str | None, begin: Callable[[], Awaitable[T]]) -> T:
+    async def run(self, group: str | None, begin: Callable[[], Awaitable[T]], method: str = "GET") -> T:
         """Raises a 503, with nothing begun, if the group is too far behind."""
         arrival, arrived_at = next(self._arrivals), time.monotonic()
-        await self._wait(group, arrival)
+        await self._wait(lane := _Lane(group, method == "PUT"), arrival)
         if time.monotonic() - arrived_at > _LONGEST_WAIT_S:
             raise unavailable("The coordinator is busy with other requests of this group.")
         ON_BEHALF_OF.set(group or "")  # Each request has a task of its own.
-        return await self._in_steps(group, arrival, begin().__await__())
+        return await self._in_steps(lane, arrival, begin().__await__())
 
     @types.coroutine
-    def _in_steps(self, group: str | None, arrival: int, steps: Generator[Any, None, T]) -> Generator[Any, None, T]:
+    def _in_steps(self, lane: _Lane, arrival: int, steps: Generator[Any, None, T]) -> Generator[Any, None, T]:
         """This is `yield from steps`, with a charge for each step and a wait after it."""
         error: BaseException | None = None
         while True:
@@ -118,19 +124,17 @@ class Turns:
                 error = None
                 if (took_s := time.thread_time() - began_s) > _LONGEST_REST_S:
                     self._all_rest_until = asyncio.get_running_loop().time() + _REST_OF_ALL_S
-                self._share(group).spent_s += took_s * len(self._shares)
+                self._share(lane).spent_s += took_s * len(self._shares)
             try:
                 yield awaited
-                yield from self._wait(group, arrival).__await__()
+                yield from self._wait(lane, arrival).__await__()
             except BaseException as thrown:
                 error = thrown
 
-    async def _wait(self, group: str | None, arrival: int) -> None:
+    async def _wait(self, lane: _Lane, arrival: int) -> None:
         woken = False
         while (
-            (share := self._share(group)).spent_s > _TURN_S
-            or (share.waiting and not woken)
-            or self._rest_of_all_s() > 0
+            (share := self._share(lane)).spent_s > _TURN_S or (share.waiting and not woken) or self._rest_of_all_s() > 0
         ):
             turn = asyncio.get_running_loop().create_future()
             heapq.heappush(share.waiting, (arrival, id(turn), turn))
@@ -140,29 +144,29 @@ class Turns:
     def _rest_of_all_s(self) -> float:
         return self._all_rest_until - asyncio.get_running_loop().time()
 
-    def _share(self, group: str | None) -> _Share:
-        if group not in self._shares:
-            self._shares[group] = _Share()
-            asyncio.get_running_loop().call_soon(self._end_turn, group)
-        return self._shares[group]
+    def _share(self, lane: _Lane) -> _Share:
+        if lane not in self._shares:
+            self._shares[lane] = _Share()
+            asyncio.get_running_loop().call_soon(self._end_turn, lane)
+        return self._shares[lane]
 
-    def _end_turn(self, group: str | None) -> None:
-        loop, share = asyncio.get_running_loop(), self._shares[group]
+    def _end_turn(self, lane: _Lane) -> None:
+        loop, share = asyncio.get_running_loop(), self._shares[lane]
         if (rest_s := max(min(share.spent_s - 2 * _TURN_S, _LONGEST_REST_S), self._rest_of_all_s())) > 0:
-            loop.call_later(rest_s, self._begin_turn, group)
+            loop.call_later(rest_s, self._begin_turn, lane)
         else:
-            self._begin_turn(group)
+            self._begin_turn(lane)
 
-    def _begin_turn(self, group: str | None) -> None:
-        share = self._shares[group]
+    def _begin_turn(self, lane: _Lane) -> None:
+        share = self._shares[lane]
         if not share.waiting:
-            del self._shares[group]
+            del self._shares[lane]
             return
         share.spent_s = 0.0
         for _ in range(min(_WOKEN_A_TURN, len(share.waiting))):
             if not (turn := heapq.heappop(share.waiting)[-1]).done():
                 turn.set_result(None)
-        asyncio.get_running_loop().call_soon(self._end_turn, group)
+        asyncio.get_running_loop().call_soon(self._end_turn, lane)
 
 
 def _copy(response: web.Response) -> web.Response:

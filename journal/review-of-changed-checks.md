@@ -1,0 +1,68 @@
+# Review of changed checks
+
+These verdicts are model-labelled, by a model that wrote none of them. A test may be replaced only by one as strict.
+It read the changes to existing tests, `checker/` and `docs/promises.md`, and ran some old tests on the new code. It ran no fault run, long run or outside script.
+[Earlier verdicts](weakened-checks.md) cover other commits.
+
+## From f495d9ac to 87cede87
+
+| Change | Verdict |
+|---|---|
+| The checker opens scans with `Slicefarm-Mixes: 0` | **Narrower.** No fault run meets a plain sender that repeats its open, whose retakes can now fail its scan. That is an expected failure |
+| A coarse clock's period is 1.05 ticks, and was 1.02 | **Weaker.** The old case fails, for both lengths of tick |
+| The fourfold rush no longer runs three clusters at once | **Narrower.** That was the form which delayed an earlier scan |
+| The expected failure for third copies on stores that are 90% full is deleted | **Narrower.** It still fails. Its successor demands those copies only if all of them fit, and otherwise asserts that they stop at 90% |
+| `pva_restart_drops_next_projections` need begin no scan | **Replaced**, as strictly. The old scan had a wrong dark level, and another test demands delivery once darks are lent |
+| A whole file waits 45 s for `theta`, and not 10 | **Looser**, as the price of a fix. The outside script's 60 s are the same |
+| A group's share counts the scans that workers hold, and not the active ones | **Another measure.** A resumed scan with all its frames exceeds that too, which is an expected failure |
+| A joiner's own two refusals, an inclusion's centre, a furnace's findings and the slow worker's expected failure | They had been eased, and are **restored**. The inclusion's is an expected failure |
+| An archived scan's deletion is inherited | As strict. The test of the moved guard fails without that guard |
+| The page of promises | Stricter: two promises lose an exception. It lists more known misses |
+| The lost rack, the cap on lone scans' length, virtual time, the upgrade from 0.9.0, and all other changes | As strict, or stricter |
+
+## From 0bbe9d2d to a298c45c (A86)
+
+| Change | Verdict |
+|---|---|
+| Wide scans get two flats, and a frame follows each store's restart | **Weaker** then. See A74 and A83 below |
+| A laminate's expected failure is deleted with no fix | **Weaker** then. See A73. Three others became ordinary tests |
+| A test of the scheduler gets two flats | Its workload follows a change of design. Its assertion is the same |
+| The engine's fingerprint changes under the same name | That engine was not yet released |
+| A crowd's idle workers, interrupted upgrades, older spools and the page of promises | Stricter |
+| The checker's event loop, forked references and upgraded operator, and all other changes | As strict |
+
+## The eased checks of 0.9.0
+
+| Row | Now |
+|---|---|
+| A73, deleted expected failures | **Restored**, as ordinary tests or expected failures. That of a faulty worker is not: its successor asserts wrong slices, which is a limit that stays |
+| A74, wide scans with one flat | **Restored** |
+| A75, wrappers of older scripts | **As strict.** All nine scripts begin their archive themselves. One bridge's script still gets `ImageMode` from a wrapper |
+| A76, what CI skips | **Partly restored.** The long expected failures are still skipped |
+| A77, stated capacities and virtual time | **Partly restored.** Only `test_faults.py` also measures, and it repeats a refused declaration. A step that blocks on a disk still takes no time |
+| A78, the run of a series | **Restored**, though CI damages no bytes in it |
+| A79, the killed fork | **Replaced**, as strictly |
+| A80, readers on a strained store | **Replaced by another demand**, on a real sender's lag. CI skips it |
+| A81, the stuck and the choked worker | **Replaced by other demands.** The old assertions hold only until the other worker has caught up, or has taken a row |
+| A82, the outside record | The lost rack is **replaced**, as strictly. The rush is an expected failure that CI skips |
+| A83, restarting all stores | **Restored.** No frame is sent meanwhile, and the cluster waits 600 s before it calls a scan stalled |
+| A84, the checker's cores | **As strict.** Its experiment was not repeated |
+| A85, smaller bounds | The crowd's is **restored**, and the recent frames' is **replaced**, as strictly. The sanitizers take the slow files only in a long run |
+
+A search of the tests' source found none that can never fail for lack of a check. Those with no assertion rely on a call that raises.
+Tests that assert a wrong outcome were sought in the diffs and by their names. Two such, of leading flats and of an inclusion, no longer do.
+The last of `test_trials.py` still asserts that two old disks keep a deleted scan. It rests on [a proof](bug-deleted-scan-stays-on-two-old-disks.md), which this review did not check.
+
+## Tests that had not been seen to fail
+
+Each fix was broken or undone in a copy. Where a commit could no longer be undone, its tests ran on its parent's source. Those of series and the engine are a sample.
+
+| Fix | Without it |
+|---|---|
+| Scratch files, failed mends, restored links, a moved store, joins and ignored triggers | Their tests fail |
+| Twenty or so commits on series and their re-runs | Tests of each fail |
+| `serve-without` among five | The tests of two fixes fail. That of 98e95854 passed four times of four, so it got another, which fails |
+| Eight rules of the centre's review, the opening and the report | Their tests fail |
+| The review's exception for opaque parts, and the rule for tilts of 68dd7752 | **No test fails** in the files that cover them. Two tests of real scans were skipped |
+| A restored re-run keeps its report (3050a8e5) | Its test **failed only twice in three runs** |
+| A detector that slows down gives up its memory (d59f745e) | Its test **passes** on the source from before that commit |

@@ -13,6 +13,9 @@ OPEN_BUGS = {
     "A bridge's series can wait for flats or darks that were never taken": [
         Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),
     ],
+    "A coarse clock can pass for an ignored trigger": [
+        Plain("test_detectors.py::test_a_clock_that_ticks_just_over_once_a_frame_costs_no_frame"),
+    ],
     "A bridge that is behind loses its queue if it is killed": [*shared("detectors/killed_pva_bridge_loses_frames")],
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),

@@ -246,6 +246,8 @@ def test_a_scan_that_awaits_its_angles_keeps_its_last_projection_back_and_does_n
     run.write(12)
     run.follow()
     run.until_saved(8)
+    run.write(19)
+    run.until_saved(26)
     run.write()
     run.until_saved(29)
     assert run.farm.ask("GET", f"{scan_path(run.name)}/projections/24").status_code == 409

@@ -323,6 +323,8 @@ def test_the_end_of_a_name_chooses_no_format(watch, tmp_path):
 def test_a_scan_that_is_begun_keeps_its_lender(watch, tmp_path, has_one):
     for seed in 1, 2:
         path = watch.write("lender.h5", seed).rename(tmp_path / "lender.h5")
+        with h5py.File(path, "r+") as file:
+            file["exchange/data_dark"][:] += np.uint16(seed)
         succeeds("submit", path, "--scan", f"{watch.group}/{seed}", "--center", 15.5, "--cluster", watch.farm.file)
     with contextlib.closing(writers.tomoscan(watch.folder / "rock.h5")) as writer:
         with watch.running("--planned-flats", 4, *["--darks-from", f"{watch.group}/1"] * has_one):

@@ -65,6 +65,8 @@ LOSS_KEY = "loss"
 REBUILT_KEY = "rebuilt"
 """The start of the feed at the last rebuild that lacked nothing. A later loss moves that on."""
 DRAINING_KEY, SEALED_KEY = "draining", "sealed"
+RECENT_DRAINS_KEY = "recent-drains"
+"""The start of the feed, and the nodes whose drain was asked for since that loss."""
 ARCHIVE_KEY = "archive"
 SILENCES_KEY, UNKNOWN_PREFIX = "silences", "unknown/"
 ROSTER_KEY, INCIDENTS_KEY = "roster", "incidents"
@@ -141,6 +143,8 @@ class Header(msgspec.Struct, frozen=True):
     """It has resumed while its group or the cluster ran all the scans that it may. Its computing is put off."""
     joined: tuple[int, bool] | None = None
     """How many projections it had when a sender last joined it, and whether that one seems to have other pixels."""
+    gaps: bytes | None = None
+    """Its missing frames, by `pack_gaps`, once it is compacted. So its status needs no manifest."""
 
     def __post_init__(self) -> None:
         check_format(self.format)

@@ -33,6 +33,7 @@ class CatalogView:
     indexes: Indexes
     draining: Set[str]
     sealed: Set[str]
+    _recent_drains: set[str]
     archive_identity: str | None
     open: Mapping[str, Queued]
     segments: Mapping[str, Stored]
@@ -47,6 +48,12 @@ class CatalogView:
     _entries: WeakValueDictionary[str, Entry]
     _loaded: WeakValueDictionary[str, Stored]
     _idle: OrderedDict[str, Stored]
+
+    @property
+    def surely_draining(self) -> Set[str]:
+        """A drain that a restored ledger has from its backup may have been undone since, and its store have data."""
+        is_current = self.indexes.is_rebuilt or not self.indexes.feed_start
+        return self.draining if is_current else self.draining & self._recent_drains
 
     def entry(self, name: str) -> Entry | None:
         """None says only that it is not in memory."""

@@ -37,7 +37,7 @@ from slicefarm.coordinator.core.upkeep.repair import (
     spare_manifest,
     spares,
 )
-from slicefarm.coordinator.core.upkeep.room import openings
+from slicefarm.coordinator.core.upkeep.room import Purpose, openings
 from slicefarm.coordinator.core.upkeep.targets import Copy, Targets
 from slicefarm.coordinator.manifests import Written
 from slicefarm.coordinator.term import Term
@@ -217,7 +217,9 @@ class Auditor:
         if began.ended and not is_named and (spare := spare_manifest(listings)):
             records[MANIFEST_SLOT] = spare
         await declare(self._term, scan, listings)
-        sidecars = {} if MANIFEST_SLOT in records else spares(listings, SIDECAR_KINDS)
+        if began.ended and self._farm.config.archive_dir and sound_copies(listings, "archiving"):
+            self._farm.upkeep.archiving_requested(scan)  # A rebuilt ledger has forgotten that.
+        sidecars = spares(listings, "archiving" if MANIFEST_SLOT in records else SIDECAR_KINDS)
         records, found.has_sidecars = records | sidecars, bool(sidecars)
         targets, draining = self._targets(scan), set(self._farm.fleet.draining)
         whole = await self._term.entry(outer_name(scan.name)) if is_inner(scan.id) else None
@@ -286,7 +288,7 @@ class Auditor:
 
         self._farm.findings.lacks_no_copy(scan.name)
         if not copied:
-            self._farm.findings.got_no_further(scan.name, repairs)
+            self._farm.findings.got_no_further(scan.name, scan.id, repairs)
         if repairs.short:
             self._complaints.add("No running store has room for a second copy", f"{repairs.short} in {scan.name!r}")
         unfinished = repairs.copies or repairs.short or recomputing or silent or not all_dropped
@@ -321,7 +323,8 @@ class Auditor:
     def _targets(self, scan: Stored | None = None) -> Targets:
         """Without the scan, the sizes of its blobs are unknown."""
         size_of = size_in(scan) if scan else lambda _: _USUAL_BLOB_BYTES
-        return Targets(self._stores.members, self._farm.upkeep.spaces(), size_of, self._copier.shunned)
+        spreading = Purpose.SPREAD if scan and scan.id in self._farm.findings.may_pass_mark else Purpose.MOVE
+        return Targets(self._stores.members, self._farm.upkeep.spaces(), size_of, self._copier.shunned, spreading)
 
 
 def _lacks_records(scan: Stored) -> bool:

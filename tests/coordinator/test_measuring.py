@@ -1,7 +1,12 @@
 """What the leader believes of the link, the disks and the stores."""
 
+import asyncio
+import time
+from types import SimpleNamespace
+
 import pytest
 
+from slicefarm.coordinator.api.reading import in_turn
 from slicefarm.coordinator.core.health.overview import cluster_status
 from slicefarm.coordinator.core.measuring.probes import joint_rate
 from slicefarm.model.config import Capacities
@@ -414,13 +419,26 @@ def test_admission_counts_on_no_more_records_than_a_slow_ledger_has_taken(write_
 
 
 @pytest.mark.parametrize("crowd", [8, 48, 1000])
-def test_no_crowd_gets_over_sixty_reads_a_second_from_stores_that_keep_a_scan_waiting(crowd):
+async def test_no_crowd_gets_over_sixty_reads_a_second_from_stores_that_keep_a_scan_waiting(crowd):
     stage = Stage(workers=8, store_speed=1)
     scan = stage.accept("g/a", settings(rows=8, columns=64, angles=600, fps=30))
     for _ in range(80):
         stage.save(scan, list(scan.unsaved)[:2])
         stores_work(stage, 0.1, frames=7, cpu_s=0.15, runnable_s=0.45, reads=40)
-    readers = stage.farm.fleet.meters.readers
-    for _ in range(crowd):
-        readers.pausing += not readers.is_crowded
-    assert readers.pausing == min(crowd, 48) and readers.pausing / 60 <= readers.pause_s < 1
+    began_s, served_s, statuses, waits_s = time.monotonic(), [], set(), []
+
+    @in_turn
+    async def read(term, request):
+        served_s.append(time.monotonic() - began_s)
+
+    async def keep_reading():
+        while (asked_s := time.monotonic()) < began_s + 11:
+            try:
+                await read(SimpleNamespace(farm=stage.farm), None)
+            except Problem as problem:
+                statuses.add(problem.status)
+            waits_s.append(time.monotonic() - asked_s)
+
+    await asyncio.gather(*(keep_reading() for _ in range(crowd)))
+    assert 30 <= sum(2 < at_s <= 10 for at_s in served_s) / 8 <= 60 and max(waits_s) < 1
+    assert statuses == ({503} if crowd > 48 else set()) and not stage.farm.fleet.meters.readers.pausing

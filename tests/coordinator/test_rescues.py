@@ -51,6 +51,15 @@ def test_a_detector_that_slows_down_gives_up_the_memory_that_a_later_scan_was_to
     assert stage.tails_s["h/small"] < 30 and stage.tails_s["g/slow"] < 60
 
 
+def test_a_slow_detector_gives_up_that_memory_even_if_it_has_no_time_to_lend_it():
+    stage = BusyStage(3, gups=0.01, memory_gb=0.003)
+    slow = stage.accept("g/slow", settings(24, 256, 600, fps=40))
+    stage.stream("h/small", settings(6, 256, 100, fps=2, deadline_s=15))
+    stage.begin(slow, fps=7)
+    stage.run(200)
+    assert stage.tails_s["h/small"] < 15 and stage.tails_s["g/slow"] < 60
+
+
 def test_a_centre_far_from_its_guess_makes_no_other_scan_late():
     stage, turn = BusyStage(3, gups=0.01), tuple(0.6 * k for k in range(600))
     wide = stage.stream("g/wide", settings(12, 256, angles_deg=turn, fps=200, center=None, center_guess=128))

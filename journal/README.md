@@ -161,6 +161,7 @@ showed, its cause, its fix and its test.
 - [outside-record](outside-record.md): A second client and judge for the promises of 0.9.0, and four faults that were found.
 - [admitted-faults](admitted-faults.md): A verdict on each fault that 0.7.0 admitted, and why its limits stay.
 - [weakened-checks](weakened-checks.md): A verdict on each check that had been loosened.
+- [review-of-changed-checks](review-of-changed-checks.md): An outside verdict on the later changes to the checks.
 - [manual](manual.md): What a newcomer could not follow, and how the manual was rewritten.
 - [earlier-figures](earlier-figures.md): Measurements of earlier releases that the manual no longer gives.
 - [bugs](bugs.md): Each bug that was found up to 0.7.0, with its test.

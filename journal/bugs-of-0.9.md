@@ -18,7 +18,15 @@ With one coordinator, and so with SQLite, a later commit gave this. Every slice 
 | a298c45c | 7.45, 3.74, 2.35 | 254, 188, 180 | 7, 48, 54 | 2.89, 0.25, 0.27 |
 | 7a4b7658 | 4.05, 2.64, 2.19 | 192, 176, 171 | 73, 120, 108 | 0.44, 0.39, 0.36 |
 
-Tails and CPU differ more between runs than between versions. Recording a frame takes about twice as long, probably because a store now saves its mark first. The data was in memory, so a real disk's sync comes on top.
+With three coordinators again, and once stores also saved marks for etcd and receipts of frames, it gave this. Every slice was right.
+
+| Commit | Tail, s | First look, s | The nodes' core-seconds | Recording a frame, ms | Acknowledgements at p99, s |
+|---|---|---|---|---|---|
+| a298c45c | 8.60, 4.01, 2.42 | 6.12, 2.60, 1.14 | 291, 216, 188 | 57, 131, 126 | 5.15, 0.90, 0.74 |
+| 87cede87 | 5.08, 3.17, 3.16 | 4.44, 2.88, 2.63 | 228, 195, 193 | 161, 196, 191 | 2.46, 1.24, 1.10 |
+
+Tails and CPU differ more between runs than between versions. Recording a frame takes about 65 ms longer, probably for those syncs. In the last two runs of each, the sender's backlog rose from 290 and 233 frames to 398 and 369.
+The data was in memory, so a real disk's syncs come on top.
 
 A followed scan's tail rose from about 1 s to between 4.0 and 6.6 s, which was not timed in turn. Each entry has its other costs.
 

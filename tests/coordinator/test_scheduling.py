@@ -297,3 +297,13 @@ def test_a_backlog_in_sectors_is_cut_into_whole_bundles():
     stage.rerun("g/again", source, deadline_s=600)
     stage.settle()
     assert {len(task.rows) for name in stage.workers for task in stage.tasks(name)} == {16}
+
+
+def test_very_many_angles_count_against_a_workers_memory():
+    stage = Stage(workers=1)
+    stage.workers["w0"] = {"memory_gb": 0.03}
+    stage.wait(0.1)
+    for number in range(3):  # A real worker holds about 14 MB for each.
+        stage.accept(f"g/{number}", settings(1, 16, 100_000, fps=10))
+    stage.wait(0.5)
+    assert len(stage.tasks("w0")) == 2

@@ -32,6 +32,8 @@ _FACTORS_BYTES = 16
 """For each pixel of a line. The stripes' factors differ for each centre and each part of the scan."""
 _OPEN_BYTES_A_COLUMN = 1400
 """For the tiles along the two edges of a sector."""
+_ANGLE_BYTES, _MANY_ANGLES = 140, 10_000
+"""For a scan's settings and tables. With fewer angles, those fit in what a worker has to spare."""
 _IN_USE = 0.01
 """Of sums in files."""
 
@@ -70,14 +72,17 @@ class Footprint(NamedTuple):
             max(sum_bytes(some, 1) + _more_for_sectors(some) for some in (settings, as_summed(settings))),
         )
         margins = min(2 * settings.margin_rows, (origin or settings).rows // settings.bin - 1)
+        tables_bytes = _ANGLE_BYTES * settings.angles * (settings.angles > _MANY_ANGLES)
         if not (sweep := origin and origin.asked.sweep):
             resident_bytes = max(line_bytes if margins else held_bytes, opening_bytes) + int(_IN_USE * one_sum_bytes)
-            return cls(margins * line_bytes, one_sum_bytes + max(line_bytes, opening_bytes), resident_bytes)
+            return cls(
+                tables_bytes + margins * line_bytes, one_sum_bytes + max(line_bytes, opening_bytes), resident_bytes
+            )
         lines = 1 + margins
         if sweep.setting:  # Each value has a sum, and so margins, of its own. They take turns with the scratch space.
-            return cls(lines * scratch_bytes, one_sum_bytes + opening_bytes + lines * held_bytes)
+            return cls(tables_bytes + lines * scratch_bytes, one_sum_bytes + opening_bytes + lines * held_bytes)
         factors_bytes = lines * columns * _FACTORS_BYTES * (parts if settings.ring_strength else bool(parts))
-        return cls(lines * line_bytes + opening_bytes, one_sum_bytes + factors_bytes)
+        return cls(tables_bytes + lines * line_bytes + opening_bytes, one_sum_bytes + factors_bytes)
 
 
 def _more_for_sectors(settings: ScanSettings) -> int:

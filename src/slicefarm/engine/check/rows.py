@@ -93,6 +93,7 @@ def _by_views(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None) 
     if least and 2 * math.hypot(*least) > len(sinogram.lit):  # It only passes through the view.
         return replace(plain, has_sample=True, least_offset=least, symptoms={"leaves": out})
     odd &= ~_turning_into_view(planned[: len(lines)], lines.mean(axis=1), odd)
+    odd &= ~_edge_on(lines) if odd.any() else odd
     plain = replace(plain, is_among_flats=_are_among_flats(lines, odd))
     runs = runs_of(sinogram.numbers[index] for index in np.flatnonzero(odd & has_come).tolist())[:_MOST_RUNS]
     used = np.flatnonzero(~odd & has_come)
@@ -230,6 +231,15 @@ def _turning_into_view(angles_deg: np.ndarray, level: np.ndarray, odd: np.ndarra
         shoulders = [np.median(side[:reach]) / foot for side, foot in sides if len(side) >= reach]
         found[order[first : last + 1]] = bool(shoulders) and min(shoulders) > _SHOULDER
     return found
+
+
+def _edge_on(lines: np.ndarray) -> np.ndarray:
+    """Marks the views whose shadow is far darker and narrower than usual. Whatever blocks a view can only widen it."""
+    parts = binned(lines, max(1, lines.shape[1] // 32))
+    parts = parts - np.quantile(parts.min(axis=1), 0.02)
+    depths = parts.max(axis=1)
+    widths = (parts > np.median(depths) / 2).sum(axis=1)
+    return np.asarray((depths > 2 * np.median(depths)) & (2 * widths < np.median(widths)))
 
 
 def _odd_levels(lines: np.ndarray) -> np.ndarray:

@@ -6,15 +6,15 @@ The names of plain tests say what should hold, and does not.
 from tests.known_issues.rows import Plain, shared
 
 OPEN_BUGS = {
-    "A rebuild can leave out a retaken frame": [
-        Plain("test_copies.py::test_a_rebuild_knows_a_frame_whose_rival_lies_only_on_a_store_that_was_down"),
-    ],
-    "Missing copies can wait": [
-        Plain("test_copies.py::test_a_store_that_is_nine_tenths_full_has_room_for_a_third_copy"),
-    ],
     "Two senders can mix one scan": [*shared("detectors/two_senders_mix_one_scan")],
+    "A sound scan can fail as a mixture": [
+        Plain("test_senders.py::test_a_lone_sender_that_opened_twice_may_retake_two_recent_neighbours"),
+    ],
     "A bridge's series can wait for flats or darks that were never taken": [
         Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),
+    ],
+    "A coarse clock can pass for an ignored trigger": [
+        Plain("test_detectors.py::test_a_clock_that_ticks_just_over_once_a_frame_costs_no_frame"),
     ],
     "A bridge that is behind loses its queue if it is killed": [*shared("detectors/killed_pva_bridge_loses_frames")],
     "Faulty input can go unnoticed": [
@@ -54,9 +54,10 @@ OPEN_BUGS = {
         Plain("test_sharing.py::test_a_first_scan_is_refused_if_the_network_will_leave_the_stores_too_little_cpu"),
         Plain("test_sharing.py::test_the_first_of_three_scans_gets_more_than_a_third_of_a_slow_disk"),
     ],
-    "Later scans can pass earlier ones": [
+    "Deadlines go before places in the queue": [
         Plain("test_sharing.py::test_a_rush_of_other_groups_scans_delays_no_long_scan_or_rerun"),
         Plain("test_sharing.py::test_a_scan_whose_sums_begin_again_keeps_its_place_while_it_sends"),
+        Plain("test_sharing.py::test_a_resumed_scan_that_has_all_its_frames_runs_only_within_its_groups_share"),
     ],
     "Scans that would fit can be refused": [
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),

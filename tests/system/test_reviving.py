@@ -9,12 +9,13 @@ import pytest
 from checker.lab.copies import copies_in
 from slicefarm.model.sidecars import is_sidecar
 from tests.system import test_series as many
+from tests.system import test_tombstones
 from tests.system.commands import slicefarm, succeeds
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import Scan, random_scan
 from tests.system.test_drains import urls_of
 from tests.system.test_rebuilding import lose_ledger, running, told_of
-from tests.system.test_retention import archive
+from tests.system.test_retention import archive, archived
 from tests.waiting import eventually
 
 with_and_without_a_backup = pytest.mark.parametrize("is_restored", [False, True], ids=["no backup", "a backup"])
@@ -169,6 +170,33 @@ def test_a_frame_that_got_503_does_not_hide_the_one_that_was_acknowledged_in_its
         assert farm.get(path).content == scan.frames["flats"][0].tobytes()
 
 
+@pytest.mark.parametrize("rival_copies", [1, 2])
+def test_a_rebuild_knows_a_frame_whose_rival_lies_only_on_stores_that_were_down(tmp_path, rival_copies):
+    scan, stores = random_scan(), [f"store-{number}" for number in range(rival_copies + 2)]
+    with test_tombstones.running(folder := tmp_path / "farm", stores=len(stores)) as farm:
+        farm.open(scan)
+        (first,), farm.ingest = urls_of(farm, stores[0]), urls_of(farm, stores[-1])
+        assert farm.ask("PUT", f"{scan_path(scan.name)}/darks/0", [first], data=scan.frames["darks"][0].tobytes()).ok
+        for node in (away := [*stores[-2:], *["ledger-0"] * (rival_copies == 2)]):
+            farm.kill(node)
+        path = f"{scan_path(scan.name)}/flats/0"
+        assert farm.http.put(first + path, scan.frames["flats"][1].tobytes()).status_code == 503
+        for node in away:
+            farm.restart(node)
+        assert farm.put(scan, "darks", 1).ok
+        farm.kill("coordinator-0")
+        for store in stores[:-2]:
+            eventually(lambda at=folder / store: any(copy.name.startswith("flats.0.") for copy in copies_in(at)))
+            farm.kill(store)
+        assert farm.put(scan, "flats", 0).ok
+        for store in stores[-2:]:
+            farm.kill(store)
+    lose_ledger(folder, None)
+    with test_tombstones.running(folder, stores=len(stores)) as farm:
+        assert rebuild(farm)["left"] == {}
+        assert farm.get(path).content == scan.frames["flats"][0].tobytes()
+
+
 @pytest.mark.parametrize("is_early", [False, True])
 def test_the_stores_have_a_series_end_once_its_finish_is_answered(tmp_path, is_early):
     series = many.random_series(30)
@@ -190,6 +218,74 @@ def test_the_stores_have_a_series_end_once_its_finish_is_answered(tmp_path, is_e
         assert farm.status(series)["volumes"] == 2
         farm.check(many.volume(series, 1))
         eventually(lambda: farm.status(series)["state"] == "complete", patience_s=20)
+
+
+def test_a_finish_that_no_store_takes_is_not_answered_as_done(tmp_path):
+    series = many.random_series(30)
+    with running(tmp_path / "farm", coordinators=1) as farm:
+        many.begin(farm, series)
+        many.send(farm, series, range(20))
+        for store in ("store-0", "store-1"):
+            farm.kill(store)
+        url = f"{farm.endpoints[0]}{scan_path(series.name)}/finish"
+        assert farm.http.post(url, json={"projections": 24}).status_code == 503
+        farm.restart("store-1")
+        assert many.finish(farm, series, 24).ok
+        farm.kill("coordinator-0")
+    lose_ledger(tmp_path / "farm", None)
+    with running(tmp_path / "farm", coordinators=1) as farm:
+        rebuild(farm)
+        assert farm.status(series)["volumes"] == 2
+
+
+@with_and_without_a_backup
+def test_archiving_that_was_asked_for_goes_on_after_a_rebuild(tmp_path, is_restored):
+    early, late = random_scan(), random_scan()
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        farm.run(late)
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        farm.run(early)
+        assert archive(farm, early).ok
+        eventually(lambda: farm.status(early)["archive"] == "done" and not farm.cluster()["audits_pending"])
+        (folder / "archive").rename(tmp_path / "away")
+        assert archive(farm, late).json()["archive"] == "asked"
+    (tmp_path / "away").rename(folder / "archive")
+    lose_ledger(folder, backup if is_restored else None)
+    with running(folder, coordinators=1) as farm:
+        eventually(lambda: "unknown_scans" in str(farm.cluster()["health"]))
+        rebuild(farm)
+        assert "unknown_scans" not in str(farm.cluster()["health"])
+        eventually(lambda: farm.status(late)["archive"] == "done" and not sidecars_in(folder))
+        farm.check(late)
+
+
+def test_a_restored_series_that_was_old_enough_to_archive_is_whole_and_raises_no_alarm(tmp_path):
+    count = many.EDGE + 408
+    series, plan = many.random_series(count, rows=2, window=128), {"archive_after_s": 2.0}
+    ends = ("projections/7", "projections/299", "volumes/1/slices/0", f"projections/{count - 1}")
+    with test_tombstones.running(folder := tmp_path / "farm", 3, archive_dir=folder / "archive", **plan) as farm:
+        many.begin(farm, series)
+        many.send(farm, series, range(300))
+        farm.wait(many.volume(series, 1))
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        many.send(farm, series, range(300, count))
+        served = [farm.get(f"{scan_path(series.name)}/{end}").content for end in ends]
+        farm.run(younger := random_scan())
+        eventually(lambda: farm.status(younger)["archive"] == "done" and not farm.cluster()["audits_pending"], 120)
+    lose_ledger(folder, backup)
+    with test_tombstones.running(folder, 3, archive_dir=folder / "archive", **plan) as farm:
+        assert rebuild(farm)["left"] == {}
+        farm.ingest = farm.declare(series).json()["ingest"]
+        many.send(farm, series, range(300, 1000))
+        assert problem_code(many.finish(farm, series, 1000), 409) == "conflict"
+        assert many.finish(farm, series, count).ok
+        farm.wait(series)
+        rebuild(farm)
+        succeeds("ready", "--config", folder / "config.toml", "--patience-s", "45")
+        assert [farm.get(f"{scan_path(series.name)}/{end}").content for end in ends] == served
+        eventually(lambda: farm.status(series)["archive"] == "done", 300)
+        assert [farm.get(f"{scan_path(series.name)}/{end}").content for end in ends] == served
+        assert not any(farm.status(series)[key] for key in ("lost", "unreachable"))
 
 
 @pytest.mark.parametrize("coordinators", [1, 2], ids=["SQLite", "etcd"])
@@ -240,3 +336,64 @@ def test_a_following_rerun_keeps_its_report_if_its_restored_series_is_finished_b
         rebuild(farm)
         eventually(lambda: farm.get("/v1/scans/tests/again").json()["state"] == "complete")
         assert farm.get("/v1/scans/tests/again/recipe").json() == before
+
+
+def test_a_drain_that_only_the_backup_knows_of_excuses_no_store_from_a_rebuild(tmp_path):
+    scan, path = random_scan(), "/v1/cluster/draining/"
+    with running(folder := tmp_path / "farm", coordinators=1, stores=4) as farm:
+        assert all(farm.ask("PUT", path + store).ok for store in ("store-2", "store-3"))
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        assert all(farm.ask("DELETE", path + store).ok for store in ("store-2", "store-3"))
+        farm.open(scan)
+        for store in ("store-0", "store-1"):
+            farm.kill(store)
+        farm.ingest = urls_of(farm, "store-2")
+        farm.send(scan, scan.slots[:9])
+    lose_ledger(folder, backup)
+    with running(folder, coordinators=1, stores=4) as farm:
+        for store in ("store-2", "store-3"):
+            farm.kill(store)
+        assert "no answer from store-2" in farm.http.post(farm.endpoints[0] + "/v1/cluster/rebuild").text
+        farm.restart("store-2")
+        assert farm.ask("PUT", path + "store-3").ok
+        farm.kill("coordinator-0")
+        farm.restart("coordinator-0")
+        rebuild(farm)
+        assert farm.status(scan)["saved_frames"] == 9
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_rerun_that_had_completed_is_never_called_cancelled(tmp_path, is_deleted):
+    path = scan_path((series := many.random_series(24)).name)
+    with running(folder := tmp_path / "farm", 1) as farm:
+        many.begin(farm, series)
+        many.send(farm, series, range(14))
+        assert farm.ask("PUT", f"{path}/reruns/again", json={"filter": "hann", "deadline_s": 3000}).ok
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        many.send(farm, series, range(14, 24))
+        assert many.finish(farm, series, 24).ok
+        eventually(lambda: farm.get("/v1/scans/tests/again").json()["state"] == "complete")
+        assert not is_deleted or farm.ask("DELETE", path).ok
+    lose_ledger(folder, backup)
+    with running(folder, 1) as farm:
+        rebuild(farm)
+        assert farm.get("/v1/scans/tests/again").json()["state"] == "complete"
+    assert "scan_cancelled" not in (folder / "logs/coordinator-0.log").read_text()
+
+
+def test_a_scan_that_is_found_in_the_archive_keeps_its_tail(tmp_path):
+    scan = random_scan()
+    with running(folder := tmp_path / "farm", 1) as farm:
+        farm.run(first := random_scan())
+        archived(farm, first)
+        farm.open(scan)
+        farm.send(scan, scan.slots[:9])
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        farm.send(scan, scan.slots[9:])
+        farm.wait(scan)
+        archived(farm, scan)
+        before = farm.status(scan)
+    lose_ledger(folder, backup)
+    with running(folder, 1) as farm:
+        farm.wait(scan)
+        assert farm.status(scan) == before

@@ -4,11 +4,12 @@ import logging
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.catalog_view import Entry
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.health.logbook import Logbook
-from slicefarm.coordinator.core.last_frame import LastFrame
 from slicefarm.coordinator.core.lifecycle import Lifecycle
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.queued import Queued
@@ -20,7 +21,7 @@ from slicefarm.coordinator.core.upkeep.draining import check_drain
 from slicefarm.coordinator.core.upkeep.findings import Findings
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.coordinator.core.upkeep.restoring import Restoring
-from slicefarm.coordinator.core.upkeep.room import Space, spaces_of
+from slicefarm.coordinator.core.upkeep.room import Purpose, Space, spaces_of
 from slicefarm.coordinator.core.writes import FORMAT_MARK, Write
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
@@ -55,6 +56,14 @@ class Upkeep:
     def spaces(self) -> dict[str, Space]:
         return spaces_of(self._fleet, self._catalog)
 
+    def look_for_room(self) -> None:
+        """For the scans that are at an impasse."""
+        self._audits.room_seen(spaces := self.spaces())
+        if self._audits.is_up_to_date:
+            room_bytes = sum(max(0, space.room_bytes[Purpose.SPREAD]) for space in spaces.values())
+            for scan_id in self._findings.weigh_unspread(room_bytes):
+                self._audits.add(scan_id)
+
     def archiving_requested(self, scan: Stored) -> None:
         require_archive(self._config)
         if not scan.header.ended:
@@ -82,7 +91,9 @@ class Upkeep:
         self._restoring.stop(scan.id)
         scan.catch_up_with(ended)
         if not scan.header.ended:
-            scan.last_frame = LastFrame()  # It ended long ago, and nobody has its tail.
+            scan.header = replace(
+                scan.header, tail_s=ended.header.tail_s, least_tail_s=ended.header.least_tail_s, tail_from=None
+            )
             self._catalog.change_phase(scan, "complete")
             self._lifecycle.release(scan)
         self.scan_archived(scan)
@@ -97,11 +108,18 @@ class Upkeep:
 
     def scan_halted(self, scan: Stored) -> None:
         """The stores have a manifest of it, so it is running only because the ledger is from a backup."""
+        if not scan.origin:
+            self._stall(scan)
+        elif isinstance(scan, Series):
+            self._lifecycle.hold(scan)
+
+    def _stall(self, scan: Stored) -> None:
         if scan.header.phase == "active":
             self._catalog.change_phase(scan, "stalled")
             self._lifecycle.release(scan)
 
     def scan_resumed(self, halted: Stored) -> None:
+        halted.is_held = False
         if halted.header.phase == "stalled":
             halted.silent_since_s = self._fleet.now_s
             self._catalog.change_phase(halted, "active")
@@ -109,7 +127,7 @@ class Upkeep:
     def scan_found(self, scan: Stored, manifest: Record) -> None:
         """It takes the place of any beginning of it that the ledger's backup had."""
         if known := self._catalog.in_memory(scan.id):
-            self.scan_halted(known)
+            self._stall(known)
         users = self._catalog.users_of(known) if known else []
         self._findings.ended_in_archive.discard(scan.id)
         self._restoring.stop(scan.id)
@@ -181,6 +199,9 @@ class Upkeep:
             self._catalog.compact(scan)
         else:
             self._catalog.save_records(scan, slots)
+
+    def gaps_found(self, scan: Stored) -> None:
+        self._catalog.record_gaps(scan)
 
     def layout_found(self, scan: Stored, layout: str | None) -> None:
         self._catalog.change_header(scan, layout=layout)

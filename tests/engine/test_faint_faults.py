@@ -65,3 +65,21 @@ def test_the_noisy_wings_of_a_gaussian_beam_are_no_part_of_a_thin_pin(seed):
     pin = random_scan(seed).but(rows=4, size=0.02, grains=0, counts=3000, lit=lambda x, _: np.exp(-2.5 * x * x))
     assert codes(report(pin)) == []
     assert codes(report(pin.but(declared=pin.angles * 0.6))) == ["wrong_angles"]
+
+
+@pytest.mark.parametrize("seed", [2, 3, 5])
+def test_fine_stripes_that_stay_in_their_columns_need_not_mirror_as_the_grain_of_an_upright_sample_must(seed):
+    plain = GOOD["wide"](random_scan(seed)).but(rows=4, grains=0)
+    stripes = np.outer(np.linspace(0, 1, len(plain.angles)), np.random.default_rng(0).normal(0, 0.05, plain.columns))
+    assert codes(report(plain.but(spoil=lambda light: light * (1 + stripes)))) == []
+
+
+@pytest.mark.parametrize("is_blocked", [False, True])
+def test_a_long_thin_plate_that_is_seen_edge_on_is_no_blocked_view(is_blocked):
+    air = random_scan(3).but(rows=4, attenuation=0, angles=np.arange(361) * 111.246 % 180)
+    turned, across = np.radians(air.angles - 0.1)[:, None], np.abs(np.arange(air.columns) - air.center)
+    length, width = np.abs(257 * np.cos(turned)), np.abs(3.5 * np.sin(turned))
+    p = 95 / np.maximum(length, width) * np.clip((length + width - across) / (2 * np.minimum(length, width)), 0, 1)
+    p[100:110, :160] += 3 * is_blocked
+    found = report(air.but(spoil=lambda light: light * np.exp(-p)))
+    assert [one.projections for one in found.findings if one.code == "blocked_views"] == [((100, 109),)] * is_blocked

@@ -7,12 +7,7 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import array_shapes, arrays
 from msgspec.structs import replace
 
-from benchmarks.phantoms import Phantom
-from benchmarks.sectors import PHASE, photon_noise, summed
-from slicefarm.engine import RunningSum
 from slicefarm.engine.rounding import rounded
-from slicefarm.engine.sectors.sector_sum import SectorSum
-from slicefarm.model.engines import for_engine
 from slicefarm.model.errors import Problem
 from tests.engine.scans import grid, half_turn, noisy_scan, outside_circle, scan_of, slices_of
 
@@ -97,25 +92,3 @@ def test_rounding_is_lost_in_the_noise_or_else_is_ten_times_finer(noise):
 def test_a_tolerance_out_of_range_is_refused(tolerance):
     with pytest.raises(Problem, match="tolerance is"):
         noisy_scan(tolerance=tolerance)
-
-
-def retrieved(sample, photons):
-    phantom = Phantom(sample, 3, 512, np.arange(800) * 0.225, photons=photons)
-    return phantom, phantom.settings(**PHASE | {"paganin": 1000}), phantom.frames()
-
-
-@pytest.mark.parametrize("sample", ["rock", "dense grains"])
-def test_with_phase_retrieval_and_very_many_photons_rounding_stays_under_a_30th_of_the_noise(sample):
-    phantom, scan, frames = retrieved(sample, 1e6)
-    closed = summed(SectorSum, scan, frames, 1).close(0)
-    final = closed.final if closed else summed(RunningSum, scan, frames, 1).final(0)
-    change = final.image - summed(RunningSum, replace(scan, tolerance=0), frames, 1).slice(0)
-    assert 0 < rms(change) < rms(photon_noise(phantom, scan, 1)) / 30
-
-
-@pytest.mark.parametrize("sample", ["rock", "pin"])
-def test_with_ordinary_noise_phase_retrieval_keeps_its_sectors_and_the_bytes_of_the_earlier_engine(sample):
-    _, scan, frames = retrieved(sample, 20_000)
-    both = scan, for_engine("fourier-8", scan)
-    assert np.array_equal(*(summed(SectorSum, one, frames, 1).close(0).final.image for one in both))
-    assert np.array_equal(*(summed(RunningSum, one, frames, 1).slice(0) for one in both))

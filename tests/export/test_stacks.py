@@ -225,3 +225,14 @@ def test_two_unrelated_grains_at_the_far_ends_show_no_direction(client, scanned,
     scans = scanned(0, 50, rod, photons=200_000), scanned(30, 50, rod, photons=200_000)
     with pytest.raises(Problem, match="--offsets"):
         export_slices(client, Stack(scans, heights_mm=(0, 0.3)), tmp_path / "no.npy")
+
+
+@pytest.mark.parametrize("seed", [2, 3])
+def test_rings_do_not_choose_among_the_periods_of_a_string_of_beads(seed):
+    random, scans = np.random.default_rng(seed), Scans()
+    z, y, x = np.ogrid[:48, -1:1:64j, -1:1:64j]
+    for first in 0, 20.5:
+        beads = np.hypot(np.hypot(x - 0.3, y) / 0.08, (z + first) % 4.5 / 2.25 - 1) < 1
+        rings = random.normal(0, 0.2, (48, 50)) / np.sqrt(np.arange(1, 51))
+        scans[first] = (beads + rings[:, (32 * np.hypot(x, y)[0]).astype(int)]).astype("f4")
+    assert joined(scans, 20.5)[0] == pytest.approx(20.5, abs=0.6)

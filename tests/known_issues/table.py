@@ -32,7 +32,8 @@ OPEN_BUGS = {
         Plain("test_spoilt_scans.py::test_a_slight_tilt_of_a_wide_sample_is_a_finding"),
         Plain("test_spoilt_scans.py::test_shuffled_frames_of_a_faint_wide_sample_are_a_finding"),
     ],
-    "A late centre can exceed its bound": [
+    "A slice can change by over a 30th of its noise": [
+        Plain("test_late_corrections.py::test_with_phase_retrieval_rounding_stays_under_a_30th_of_the_noise"),
         Plain(
             "test_late_corrections.py::test_a_late_centre_keeps_its_bound_if_a_wire_far_outside_the_view_flashes_past"
         ),

@@ -17,6 +17,7 @@ from slicefarm.worker.checking import Checker, _with_angles
 from slicefarm.worker.job import Job
 from slicefarm.worker.known_scan import KnownScan
 from tests.bands import cut_band
+from tests.engine.test_mixups import shaded
 
 MADE = Made(rows=8, columns=64, angles=np.arange(90) * 2.0)
 SETTINGS = replace(MADE.settings, skip_flats=(0,), skip_projections=(3, 40))
@@ -126,3 +127,12 @@ async def test_a_scan_that_stalls_without_some_darks_or_flats_is_checked_with_th
     checker.staged(job, late, now_s=11)
     answers = [await checker.last_answer(job, row) for row in range(8)]
     assert list(filter(None, answers)) == check_scan(SETTINGS, MADE.read_band)
+
+
+async def test_flats_keep_their_numbers_although_earlier_ones_are_missing(checker):
+    settings, frames = (case := shaded()).settings, np.concatenate([case.frames[kind] for kind in FRAME_KINDS])
+    bands = {p: cut_band(pack_frame("a", f.tobytes(), row_shape(settings)), range(1)) for p, f in enumerate(frames)}
+    del bands[settings.position("flats", 0)], bands[settings.position("flats", 1)]
+    checker.staged(job := Job(Task("id", 0, 1), KnownScan("id", settings), 64), bands, now_s=0)
+    early = report_of([check for _, check in await checker.early_answers([job], now_s=10)], settings)
+    assert [finding.flats for finding in early.findings] == [((7, 9),)]

@@ -9,7 +9,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.engine import _native
-from slicefarm.model.processing import DEFAULT_TOLERANCE
 
 _STEPS = (3.85, 3.4, 1.9)
 """In units of the allowed RMS change. Errors that are spread evenly over the circle allow the first, those spread over
@@ -19,8 +18,6 @@ _MOST_STEPS = 1 << 21
 _ROUGH, _FINEST_SHARE = 1e-2, 0.1
 """A slice whose noise is less than the first, as a share of its RMS, uses that much less of its tolerance. So the
 default is lost in the noise, a hundred times over, or else it is below the engine's own error."""
-_OF_THE_NOISE, _LEAST_SHARE = 1 / 33, 0.01
-"""The default changes a slice by at most this share of its photon noise, if that is known and is not next to none."""
 _PIXELS_A_SAMPLE, _MOST_SAMPLES = 8, 1000
 _MARGIN = 0.999
 """The bounds hold even for somebody who checks them in single precision."""
@@ -50,11 +47,11 @@ class Coded(NamedTuple):
     """Decodes it once more."""
 
 
-def rounded(image: NDArray[np.float32], tolerance: float, coded: Coded | None = None, noise: float = 0) -> Rounded:
+def rounded(image: NDArray[np.float32], tolerance: float, coded: Coded | None = None) -> Rounded:
     """With the coarsest step whose measured change keeps both bounds, or else not at all.
 
     A `coded` image is rounded in place. If too little of its tolerance is left, that is taken of the RMS that was
-    coded, of which much has then cancelled in the slice. `noise` is the RMS of its photon noise, or 0.
+    coded, of which much has then cancelled in the slice.
     """
     if not tolerance:
         return Rounded(image, 0)
@@ -62,15 +59,11 @@ def rounded(image: NDArray[np.float32], tolerance: float, coded: Coded | None = 
     if not 0 < (rms := math.sqrt((coded.squares if coded else _native.sum_of_squares(image)) / image.size)) < math.inf:
         return Rounded(image, 0)
     allowed = allowed_change(tolerance, rms, roughness := noise_of(image))
-    most_for_noise = tolerance * max(_OF_THE_NOISE * noise / DEFAULT_TOLERANCE, _LEAST_SHARE * rms)
-    most_for_noise = most_for_noise if noise > 0 else math.inf
     if coded and (spent := coded.spent):
         earlier = _SPENT_MARGIN * (spent * spent + _FLOAT_ERROR * _FLOAT_ERROR * rms * rms)
         if earlier > _MOST_SPENT * allowed * allowed:
             allowed = allowed_change(tolerance, max(rms, min(coded.rms, 1.2 * spent / tolerance)), roughness)
-        allowed = min(allowed, most_for_noise)
         allowed = math.sqrt(max(0, allowed * allowed - earlier))
-    allowed = min(allowed, most_for_noise)
     result = image if coded else np.empty_like(image)
     for factor in _STEPS:
         if not _SMALLEST_STEP < factor * allowed < _LARGEST_STEP:

@@ -23,7 +23,6 @@ from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import GOOD, listed
 from slicefarm.engine.zingers import Zingers
 from slicefarm.model import sectors
-from slicefarm.model.engines import AsIn09
 from slicefarm.model.errors import invalid
 from slicefarm.model.phase import decay_pixels, phase_margin
 from slicefarm.model.recipe import Flaws
@@ -143,11 +142,6 @@ class Summing(abc.ABC):
     def _defers_flats(self) -> bool:
         """Whether the projections are summed as if there were only the opening flats."""
         return self._given["flats"] < self._raw.flats
-
-    @property
-    def _rounds_by_noise(self) -> bool:
-        """Phase retrieval leaves noise that is too slight and too smooth for a slice's roughness to show it."""
-        return bool(self._decay and self._raw.tolerance) and not isinstance(self._raw, AsIn09)
 
     @property
     def _is_whole(self) -> bool:

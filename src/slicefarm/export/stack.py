@@ -161,6 +161,8 @@ async def _step(client: AsyncClient, upper: Layer, lower: Layer, lit: Mapping[st
     above = await _reduced(client, upper, range(among.start, among.stop + lower.slices), lit, SIDE)
     below = await _reduced(client, lower, range(-among.stop, upper.slices - among.start), lit, SIDE)
     whole = await asyncio.to_thread(WholeOverlap, above, below, down)
+    if await asyncio.to_thread(whole.repeats_between, given, down):
+        down = given
     if better := await asyncio.to_thread(whole.better_than, down, among):
         if not better.is_sure:
             where = f"at an offset of about {better.offset:.0f} than of {down:.1f}"

@@ -45,6 +45,10 @@ class WholeOverlap:
         found = [better for scale in self._scales if (better := scale.better_than(offset, among))]
         return max(found, key=lambda better: better.is_sure, default=None)
 
+    def repeats_between(self, given: float, found: float) -> bool:
+        """Whether each lies in a valley of its own, and the given one is nearly as deep."""
+        return self._scales[0].repeats_between(given, round(found))
+
     def differs_at(self, offset: float) -> bool:
         return any(scale.differs_at(round(offset), _SLIGHT) for scale in self._scales)
 
@@ -70,7 +74,7 @@ class _Scale:
     def clearest_row(self, offset: int) -> int | None:
         high, low = self._facing(offset)
         shared = (self._details[0][high] * self._details[1][low]).sum(axis=(1, 2))
-        return int(self._rows[0][high[shared.argmax()]]) if len(high) and self._change_alike(offset) else None
+        return int(self._rows[0][high[shared.argmax()]]) if self._change_alike(offset) else None
 
     def better_than(self, offset: float, among: range) -> Better | None:
         tried = {*among, math.floor(offset), math.ceil(offset)}
@@ -104,6 +108,14 @@ class _Scale:
         fraction = overlaps.vertex([gain(best, best + step) for step in (-1, 0, 1)])
         return Better(best + fraction, all(abs(each - best) <= 1 for each in rivals))
 
+    def repeats_between(self, given: float, found: int) -> bool:
+        least, ends = self._mismatches(found), (math.floor(given), math.ceil(given), found)
+        excesses = {each: self._mismatches(each) - least for each in range(min(ends), max(ends) + 1)}
+        heights = {each: np.nansum(some) / max(1, np.isfinite(some).sum()) for each, some in excesses.items()}
+        own = min(ends[:2], key=heights.__getitem__)
+        ridge = max((height for each, height in heights.items() if each not in ends), default=0)
+        return bool(ridge > max(0, 2 * heights[own]) and self._change_alike(own))
+
     def differs_at(self, offset: int, slight: float) -> bool:
         """Unlike noise, a real difference lasts from one run of slices to the next."""
         high, low = self._facing(offset)
@@ -122,6 +134,8 @@ class _Scale:
 
     def _change_alike(self, offset: int) -> bool:
         """An offset may also fit better by leaving out a bad row. A broad detail shows at the next offsets too."""
+        if not len(self._facing(offset)[0]):
+            return False
         upper, lower = ((some - np.median(some, axis=0)).reshape(len(some), -1) for some in self._details)
         products = upper @ lower.T / upper.shape[1]
         shared = [float(products[self._facing(offset + step)].sum()) for step in (-1, 0, 1)]

@@ -89,9 +89,11 @@ class _Watch:
         ahead = {bisect.bisect_left(numbers, at - first): self._early[at] for at in self._ahead()}
         measured = {at - first: scan.frames[at].angle_deg or 0.0 for at in self._ahead() if not self.sinograms}
         opening = [(self._kinds[at], self._early[at]) for at in self._opening if at in self._early]
+        lacking = {at - self._settings.position("flats", 0) for at in self._lacking() if self._kinds[at] == "flats"}
 
         def made(place: int, sinogram: Sinogram | None) -> Sinogram:
             sinogram = sinogram or Sinogram(_with_angles(self._settings, measured))
+            sinogram.flat_numbers = [number for number in sinogram.flat_numbers if number not in lacking]
             for kind, lines in opening:
                 sinogram.add(kind, lines[None, place : place + 1])
             if ahead:

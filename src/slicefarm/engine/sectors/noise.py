@@ -18,8 +18,6 @@ from slicefarm.model.sectors import LEAST_FLATS
 
 WATCHED = [first + k for first in range(0, 61, 15) for k in range(3)]
 """Threes of consecutive projections, all in the opening."""
-LEAST_SIDE = 64
-"""It takes so many columns, and so many projections."""
 _FREQUENCIES, _BIN = 512, 16
 _PLAINLY_LESS = 0.85
 """Of a variance. Two measurements of the same noise differ by less."""

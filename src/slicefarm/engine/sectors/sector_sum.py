@@ -126,8 +126,7 @@ class SectorSum(Summing):
         image, decode = self._decoding(sectors, closing)
         energies = bundle.budget.spent, bundle.budget.coded
         spent, coded_rms = (closing.scale * math.sqrt(each[row - bundle.sums.start]) for each in energies)
-        noise = closing.scale * math.sqrt(self._levels[1, row]) if self._rounds_by_noise else 0
-        final = rounded(image, self._settings.tolerance, Coded(decode(), spent, coded_rms, decode), noise)
+        final = rounded(image, self._settings.tolerance, Coded(decode(), spent, coded_rms, decode))
         if not final.step and (spent or image.any()):
             return None
         return Closed(final, [*sectors, codec.packed(replace(closing, step=final.step))])

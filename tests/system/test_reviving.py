@@ -333,6 +333,8 @@ def test_a_following_rerun_keeps_its_report_if_its_restored_series_is_finished_b
     with running(folder, 1) as farm:
         assert many.finish(farm, series, 24).ok
         eventually(lambda: farm.get("/v1/scans/tests/again").json()["volumes"] == 2)
+        farm.run(random_scan())  # The leader has had its turns by then.
+        assert farm.get("/v1/scans/tests/again").json()["state"] != "complete"
         rebuild(farm)
         eventually(lambda: farm.get("/v1/scans/tests/again").json()["state"] == "complete")
         assert farm.get("/v1/scans/tests/again/recipe").json() == before

@@ -13,6 +13,9 @@ OPEN_BUGS = {
     "A bridge's series can wait for flats or darks that were never taken": [
         Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),
     ],
+    "A coarse clock can pass for an ignored trigger": [
+        Plain("test_detectors.py::test_a_clock_that_ticks_just_over_once_a_frame_costs_no_frame"),
+    ],
     "A bridge that is behind loses its queue if it is killed": [*shared("detectors/killed_pva_bridge_loses_frames")],
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
@@ -29,7 +32,8 @@ OPEN_BUGS = {
         Plain("test_spoilt_scans.py::test_a_slight_tilt_of_a_wide_sample_is_a_finding"),
         Plain("test_spoilt_scans.py::test_shuffled_frames_of_a_faint_wide_sample_are_a_finding"),
     ],
-    "A late centre can exceed its bound": [
+    "A slice can change by over a 30th of its noise": [
+        Plain("test_late_corrections.py::test_with_phase_retrieval_rounding_stays_under_a_30th_of_the_noise"),
         Plain(
             "test_late_corrections.py::test_a_late_centre_keeps_its_bound_if_a_wire_far_outside_the_view_flashes_past"
         ),

@@ -25,10 +25,10 @@ Models that tested 0.9.0 from outside left these without a script. *Read* means 
 | Health says that any rack may fail, although only the stores have racks | True, and meant. The manual now says that a node without a rack is taken to be in none |
 | Archived scans that were unreadable are checked without pacing | Read, and left so. Pacing would keep them unreachable for hours. The manual now says it |
 | The identity object gets a new version every few seconds | Read, and left so. Its mark is what tells a clone from the original |
-| Each Slurm job that ends leaves `worker_down` | Not tried |
+| Each Slurm job that ends leaves `worker_down` | Read, and left so. A worker that has gone is missed until `retire` names it |
 | A trial's nodes report to a real coordinator that had joined | [Fixed](bug-trial-calls-joined-nodes.md) |
 | A standby that reads ahead logs a false alarm if a scan is deleted meanwhile | **Open**, and only read. It is one line in a log |
 | `slicefarm rerun` has no flag for the `deadline_s` that its refusal advises | Read. That command always asks for the longest, and then gets other advice |
-| An upgraded scan keeps its old manifest in the archive | Not tried. It costs a small file |
+| An upgraded scan keeps its old manifest in the archive | Read, and left so. It costs a small file |
 | A status took 5.5 s after a store died during a scan of 100,000 frames | Not tried |
 | A rack with read-only or hung disks, sectors during a rack's outage, and NFS | Not tried |

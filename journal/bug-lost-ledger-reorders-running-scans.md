@@ -11,6 +11,9 @@ A model that reviewed the promises found that `lasting_order` had gained an exce
 
 Saving every publication would have put a write into each scan's tail, whether anyone lists it or not. Saving only the rows would have left gaps in the list until workers had filled them.
 
-**Cost.** A page with new publications waits for one small synced write, or for the first manifest. A running scan's gets 503 while no store takes writes.
+**Cost.** A page with new publications waits for one small synced write, or for the first manifest.
+
+**What is left.** At first a running scan's page got 503 while no store took the write. A model that tested the fix could then not export a stalled series from full stores.
+So the page is now given if every running store is full or read-only. Its order then depends on the ledger alone.
 
 **Tests.** `tests/system/test_lasting_order.py`.

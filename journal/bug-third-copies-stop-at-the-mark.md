@@ -8,6 +8,6 @@ The manual of 0.9.0 admitted it, and a model that collected such admissions list
 
 **Fix.** Once the audits have nothing else to do, the leader adds up the copies that are lacking. If all fit, they pass the mark. They do not while a store is silent, since it may return.
 
-**Cost.** Such stores refuse new scans sooner. Sizes are reckoned without compression, so some copies that would just fit still wait.
+**Cost.** Such stores refuse new scans sooner. Sizes are reckoned without compression, so some copies that would just fit still wait. That none passes the mark unless all fit keeps an expected failure.
 
 **Test.** `test_third_copies_pass_the_high_water_mark_if_all_of_them_fit`.

@@ -10,7 +10,8 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.api.public import cancel_scan, get_scan
 from slicefarm.coordinator.term import Term
-from slicefarm.model.errors import unavailable
+from slicefarm.coordinator.upkeep.publications import make_lasting
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import Record
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import HOLDERS, Stage, record_frames, settings
@@ -67,3 +68,41 @@ async def test_a_cancelled_scan_with_unreachable_data_has_a_status_while_the_arc
     term.with_sources.side_effect = lambda it: [it]
     request = make_mocked_request("GET", "/", match_info={"group": "g", "name": "a"})
     assert json.loads((await asyncio.wait_for(get_scan(term, request), 20)).body)["unreachable"] == stored.unreachable
+
+
+async def test_an_ended_scans_header_lists_its_missing_frames():
+    stage = Stage()
+    stage.save(scan := stage.accept("g/a", settings()), ["projections/0", "projections/7"])
+    stage.farm.lifecycle.scan_cancelled(scan)
+    stage.farm.catalog.compact(scan)
+    stored = replace(scan.header.summary, unreachable={"projections": [0]})
+    term = AsyncMock(farm=Mock(statuses=Mock(stored=lambda _: stored)))
+    term.entry.return_value, term.scan.side_effect = scan, unavailable("Gone.")
+    term.with_sources.side_effect = lambda it: [it]
+    reply = await get_scan(term, make_mocked_request("GET", "/", match_info={"group": "g", "name": "a"}))
+    assert json.loads(reply.body)["missing_frames"]["projections"] == [*range(1, 7), *range(8, 100)]
+
+
+async def test_publications_wait_for_the_stores_only_while_those_have_room():
+    stage = Stage()
+    stage.save(scan := stage.accept("g/a", settings()))
+    stage.result("w0", scan, 0)
+    term = AsyncMock(farm=stage.farm, running_tier=stage.farm.fleet.running_tier)
+    term.manifests.write_sidecar.side_effect = unavailable("Refused.")
+    with pytest.raises(Problem):
+        await make_lasting(term, scan, 1)
+    stage.free_gb = 0
+    stage.stores_report()
+    await make_lasting(term, scan, 1)
+
+
+def test_a_rerun_that_may_have_ended_before_a_restore_does_not_fail():
+    stage = Stage()
+    stage.finish(source := stage.accept("g/a", settings()))
+    rerun = stage.rerun("g/b", source)
+    stage.farm.catalog.indexes.feed_start, rerun.failures.verdict = 1 << 60, "Its frames are lost."
+    stage.wait(1)
+    assert not rerun.header.ended
+    stage.farm.staffing.scan_cleared(rerun)
+    stage.wait(1)
+    assert rerun.state == "failed"

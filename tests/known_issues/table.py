@@ -6,6 +6,12 @@ The names of plain tests say what should hold, and does not.
 from tests.known_issues.rows import Plain, shared
 
 OPEN_BUGS = {
+    "A rebuild can fall short if stores failed too": [
+        Plain("test_copies.py::test_a_rebuild_knows_a_retaken_frame_although_its_receipt_was_lost_with_the_ledger"),
+    ],
+    "Third copies can wait": [
+        Plain("test_copies.py::test_stores_that_are_nine_tenths_full_take_the_third_copies_that_fit"),
+    ],
     "Two senders can mix one scan": [*shared("detectors/two_senders_mix_one_scan")],
     "A sound scan can fail as a mixture": [
         Plain("test_senders.py::test_a_lone_sender_that_opened_twice_may_retake_two_recent_neighbours"),

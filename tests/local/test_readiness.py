@@ -3,6 +3,7 @@
 import http.server
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -10,6 +11,7 @@ import pytest
 from slicefarm.client.access import Access
 from slicefarm.local import readiness
 from slicefarm.model.api import ClusterStatus
+from slicefarm.model.errors import Problem
 from slicefarm.model.health import Alarm, Health, RoleHealth
 from slicefarm.model.versions import KNOWN, Span
 from slicefarm.net.handshake import VERSION_HEADER, Handshake
@@ -37,6 +39,17 @@ def test_a_slow_answer_does_not_let_ready_pass_while_a_repair_is_pending(monkeyp
         monkeypatch.setattr(readiness, name, lambda *_, wait_s=0.1 * (name == slow): time.sleep(wait_s))
     readiness.wait_until_whole(config(), 60)
     assert not answers
+
+
+def test_a_loss_is_told_only_after_the_repairs_that_a_restart_brings(monkeypatch):
+    lost = Problem(500, "data_lost", "Data is LOST.")
+    monkeypatch.setattr(readiness, "_STEADY_S", 0.05)
+    monkeypatch.setattr(readiness, "_lacking", answers := Mock(side_effect=[lost, "a repair", lost, lost]))
+    for name in "_forget_those_that_left", "_ledgers_lacking":
+        monkeypatch.setattr(readiness, name, lambda *_: "")
+    with pytest.raises(Problem, match="LOST"):
+        readiness.wait_until_whole(config(), 60)
+    assert answers.call_count == 4
 
 
 def test_a_cluster_that_has_gone_on_to_a_later_release_is_not_taken_for_silent(caplog):

@@ -399,3 +399,51 @@ def test_a_scan_that_is_found_in_the_archive_keeps_its_tail(tmp_path):
     with running(folder, 1) as farm:
         farm.wait(scan)
         assert farm.status(scan) == before
+
+
+def test_a_restored_ledger_makes_no_folder_for_a_scan_that_was_erased(tmp_path):
+    with running(folder := tmp_path / "farm", 1) as farm:
+        farm.open(scan := random_scan())
+        farm.send(scan, scan.slots[:9])
+        farm.wait(scan, "stalled")
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        test_tombstones.delete(farm, scan)
+    lose_ledger(folder, backup)
+    with running(folder, 1) as farm:
+        eventually(lambda: farm.status(scan)["lost"] or farm.status(scan)["unreachable"])
+        assert not sidecars_in(folder)
+
+
+def test_a_stalled_mixture_still_fails_after_a_rebuild(tmp_path):
+    with running(folder := tmp_path / "farm", 1) as farm:
+        farm.open(scan := random_scan())
+        farm.send(scan, scan.slots[:9])
+        assert farm.declare(scan).ok
+        for index in range(3):
+            assert farm.put(scan, "projections", index, scan.frames["projections"][9].tobytes()).status_code == 409
+        farm.send(scan, scan.slots[9:-1])
+        farm.wait(scan, "stalled")
+        eventually(lambda: not farm.cluster()["audits_pending"])
+    lose_ledger(folder, None)
+    with running(folder, 1) as farm:
+        rebuild(farm)
+        farm.ingest = farm.declare(scan).json()["ingest"]
+        farm.send(scan, scan.slots[-1:])
+        eventually(lambda: farm.status(scan)["state"] in ("failed", "complete"))
+        assert "two acquisitions" in str(farm.status(scan)["warnings"])
+
+
+def test_a_rerun_leaves_its_sources_manifest_on_the_same_stores(tmp_path):
+    def holders(scan_id):
+        eventually(lambda: not farm.cluster()["audits_pending"])
+        indexes = folder.glob(f"store-?/blobs/{scan_id}/index")
+        return {index for index in indexes if b"manifest.0." in index.read_bytes()}
+
+    with running(folder := tmp_path / "farm", 1, stores=4) as farm:
+        farm.run(scan := random_scan())
+        before = holders(scan_id := farm.get(f"{scan_path(scan.name)}/recipe").json()["id"])
+        assert len(before) == 2
+        for name in "abc":
+            assert rerun(farm, scan.name, name).ok
+            assert farm.get(f"/v1/scans/tests/{name}?wait=25").ok
+            assert before & (before := holders(scan_id))  # A slow store is passed over.

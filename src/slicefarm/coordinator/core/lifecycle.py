@@ -65,6 +65,8 @@ class Lifecycle:
         silence_s *= _BUSY_STORES_FACTOR if self._fleet.meters.stores_are_busy else 1
         if isinstance(scan, Series) and self._look_after_series(scan, silence_s):
             pass
+        elif scan.origin and self._staffing.may_have_ended(scan):
+            pass  # Its frames may have been deleted since it did.
         elif scan.unsaved and now_s - scan.silent_since_s > silence_s:
             self._catalog.change_phase(scan, "stalled")
             self.release(scan)

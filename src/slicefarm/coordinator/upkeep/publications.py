@@ -4,7 +4,6 @@ A manifest has them all. Until there is one, they go into sidecars as readers as
 """
 
 import asyncio
-import contextlib
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
@@ -42,7 +41,16 @@ _saved = WeakKeyDictionary[Stored, _Saved]()
 
 
 async def make_lasting(term: Term, scan: Scan, count: int) -> None:
-    """Its first publications. While it runs, that raises a 503 if no store takes them."""
+    """Its first publications. It raises a 503 only if waiting helps, since full or bad disks must still be read."""
+    try:
+        await _save(term, scan, count)
+    except Problem:
+        reports = [term.farm.fleet.stores[store].report for store in term.running_tier()]
+        if not scan.queued.header.ended and any(it and it.takes_writes and it.free_bytes > 0 for it in reports):
+            raise
+
+
+async def _save(term: Term, scan: Scan, count: int) -> None:
     home, number = (scan.home, scan.number) if isinstance(scan, Volume) else (scan, 0)
     assert home
     if home.header.ended:
@@ -61,8 +69,7 @@ async def make_lasting(term: Term, scan: Scan, count: int) -> None:
             home.unlisted_inputs[number] = inputs or ""
         volumes = [_listed(scan.queued, home, each, saved.counts[each]) for each in home.unlisted_inputs]
         listed = Listed(scan.header.engine, scan.queued.search, [each for each in volumes if each.records])
-        with contextlib.suppress(*[Problem] * scan.queued.header.ended):  # Or it could not be read from bad disks.
-            await term.manifests.write_sidecar(home, pack_sidecar("listed", listed))
+        await term.manifests.write_sidecar(home, pack_sidecar("listed", listed))
         for volume in volumes:
             saved.counts[volume.number] += len(volume.records)
             if saved.counts[volume.number] == scan.settings.slices:

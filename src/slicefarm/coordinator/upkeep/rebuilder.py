@@ -101,7 +101,7 @@ class _Rebuilder:
             spoken_for = graves.keys() | map(outer_id, folders)
             await self._bury_all(it for it in told if it.scan_id not in spoken_for)
         await self._adopt_in_turn(folders)
-        await self._bury_all(in_use)
+        await self._bury_all(it for it in in_use if not self._may_lack_a_user_of(it.scan_id))
         await term.series.claim_folders(buried)  # So that a deleted series' segments are erased too.
         await self._archive_again()
         self._farm.findings.now_known(buried | {it.id for it in (await term.history.named(folders)).values()})
@@ -246,6 +246,9 @@ class _Rebuilder:
 
     def _users_of(self, scan_id: str) -> list[Queued]:
         return self._farm.catalog.users_of(scan) if (scan := self._farm.catalog.in_memory(scan_id)) else []
+
+    def _may_lack_a_user_of(self, scan_id: str) -> bool:
+        return any({_ARCHIVE, user.id} & {*self._progress.lacking} for user in self._users_of(scan_id))
 
     async def _cancel(self, reruns: list[Queued]) -> None:
         for rerun in reruns:

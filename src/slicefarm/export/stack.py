@@ -164,10 +164,10 @@ async def _step(client: AsyncClient, upper: Layer, lower: Layer, lit: Mapping[st
     if await asyncio.to_thread(whole.repeats_between, given, down):
         down = given
     if better := await asyncio.to_thread(whole.better_than, down, among):
-        if not better.is_sure:
+        if not better.is_sure and abs(better.offset - given) > 1:
             where = f"at an offset of about {better.offset:.0f} than of {down:.1f}"
             raise _no_match(f"With {pair}, their slices match better {where}, but at no one height.")
-        down, is_evident = better.offset, True
+        down, is_evident = better.offset if better.is_sure else given, True
     if await asyncio.to_thread(whole.differs_at, down):
         raise _no_match(f"With {pair} at an offset of {down:.1f}, they show different things in their overlap.")
     is_evident = is_evident and not await asyncio.to_thread(whole.has_unshared_details, down)

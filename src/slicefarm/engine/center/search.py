@@ -273,6 +273,10 @@ def _search(
         search = found(inner.center, reason)
     if not search.doubt and (reason := _drawn_aside(search.center, seen, shifts, turning)):
         search = found(search.center, reason, search.spread, search.by_row)
+    is_vague = is_weighed and 3 * min(one.error for one in by_mass.values()) > SURE_WITHIN * math.sqrt(len(by_mass))
+    if is_vague and not (search.doubt or isinstance(settings, AsIn09)):
+        reason = "it rests on the centre of mass, which strays from its path"
+        search = found(search.center, reason, search.spread, search.by_row)
     is_open = rival is not None and not (is_short or settings.is_full_turn)
     if is_open and (center := by_outline(together, search.center)):
         search = found(center, f"the sample's outline gives it, and its details also match about {search.center:.1f}")

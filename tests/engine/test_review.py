@@ -71,3 +71,7 @@ def test_flats_among_the_projections_overrule_no_right_centre(seed):
 def test_the_report_does_not_advise_the_centre_that_the_review_has_overruled(name, seed):
     scan = hidden.FAMILIES[name](seed)
     assert "wrong_center" not in codes(report(scan, center=scan.center))
+
+
+def test_a_centre_that_rests_on_one_rows_vague_centre_of_mass_is_right_or_doubted():
+    assert drifting.trial(41, sparse=True)[0] != "WRONG"

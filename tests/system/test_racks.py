@@ -1,6 +1,10 @@
 """Whole racks fail, with their disks."""
 
+import resource
 import shutil
+import signal
+
+import pytest
 
 from tests.system.scans import random_scan
 from tests.waiting import eventually
@@ -36,3 +40,26 @@ def test_one_of_two_racks_takes_frames_alone_and_may_be_lost_once_the_other_has_
     eventually(lambda: not farm.cluster()["repairs_pending"])
     lose(farm, "rack-1")
     farm.check(scan)
+
+
+@pytest.mark.parametrize("is_hung", [False, True], ids=["takes no writes", "hangs"])
+def test_a_wide_scan_completes_beside_a_failing_rack_which_then_catches_up(start_farm, is_hung):
+    def set_failing(fails):
+        for name, node in farm.nodes.items():
+            if (node["rack"], node["role"]) == ("rack-0", "store") and is_hung:
+                farm.signal(name, signal.SIGSTOP if fails else signal.SIGCONT)
+            elif (node["rack"], node["role"]) == ("rack-0", "store"):
+                resource.prlimit(node["pid"], resource.RLIMIT_FSIZE, (0 if fails else -1, -1))
+
+    farm = start_farm(racks=2, stores=4, workers=1, store_cores=1)
+    farm.open(scan := random_scan(rows=4, columns=512, angles=400))
+    farm.send(scan, scan.slots[:300])
+    set_failing(True)
+    farm.send(scan, scan.slots[300:])
+    farm.wait(scan)
+    set_failing(False)
+    eventually(lambda: farm.cluster()["health"]["level"] == "ok" and not farm.cluster()["audits_pending"], 120)
+    lose(farm, "rack-1")
+    farm.check(scan)
+    for kind, index in scan.slots:
+        assert farm.get(f"/v1/scans/{scan.name}/{kind}/{index}").content == scan.frames[kind][index].tobytes()

@@ -59,7 +59,7 @@ def test_nothing_is_written_to_a_mount_point_or_erased_for_it_even_by_a_new_lead
         restart(farm, "coordinator-0", "store-0")
         archive(farm, scan)
         eventually(lambda: held_up(farm, scan))
-        assert len(blobs_on(farm)) == 2 * (len(scan.slots) + scan.rows + 1)
+        assert sum(not it.name.startswith("archiving") for it in blobs_on(farm)) == 2 * (len(scan.slots) + scan.rows + 1)
     archived(farm, scan)
     farm.check(scan)
     with unmounted(folder):

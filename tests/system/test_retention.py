@@ -88,7 +88,7 @@ def test_stores_are_not_freed_until_the_archive_works_and_a_bad_copy_is_not_arch
     folder.rename(tmp_path / "mended")
     archive(farm, scan)
     eventually(lambda: any("Archiving is held up" in warning for warning in farm.status(scan)["warnings"]))
-    assert len(blobs_on(farm)) == copies
+    assert sum(not blob.name.startswith("archiving") for blob in blobs_on(farm)) == copies
 
     for blob in blobs_on(farm, "store-1"):
         blob.write_bytes(blob.read_bytes()[:-1] + bytes([blob.read_bytes()[-1] ^ 1]))

@@ -31,4 +31,5 @@ Models that tested 0.9.0 from outside left these without a script. *Read* means 
 | `slicefarm rerun` has no flag for the `deadline_s` that its refusal advises | Read. That command always asks for the longest, and then gets other advice |
 | An upgraded scan keeps its old manifest in the archive | Read, and left so. It costs a small file |
 | A status took 5.5 s after a store died during a scan of 100,000 frames | Not tried |
-| A rack with read-only or hung disks, sectors during a rack's outage, and NFS | Not tried |
+| A wide scan beside a rack whose stores are paused or take no writes | Nothing was lost (`tests/system/test_racks.py`). A frame that was sent just as one of two racks was paused got no answer in 30 s, and a repeat got one |
+| NFS | Not tried |

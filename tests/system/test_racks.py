@@ -1,12 +1,15 @@
 """Whole racks fail, with their disks."""
 
+import contextlib
 import resource
 import shutil
 import signal
 
 import pytest
+import requests
 
 from tests.system.scans import random_scan
+from tests.system.test_drains import urls_of
 from tests.waiting import eventually
 
 
@@ -51,10 +54,18 @@ def test_a_wide_scan_completes_beside_a_failing_rack_which_then_catches_up(start
             elif (node["rack"], node["role"]) == ("rack-0", "store"):
                 resource.prlimit(node["pid"], resource.RLIMIT_FSIZE, (0 if fails else -1, -1))
 
+    def is_answered(kind, index):
+        """A write that set out before the rack was missed may wait for it. Senders then try again."""
+        with contextlib.suppress(requests.Timeout):
+            url = f"{farm.ingest[0]}/v1/scans/{scan.name}/{kind}/{index}"
+            return farm.http.put(url, scan.frames[kind][index].tobytes(), timeout=3).ok
+
     farm = start_farm(racks=2, stores=4, workers=1, store_cores=1)
     farm.open(scan := random_scan(rows=4, columns=512, angles=400))
     farm.send(scan, scan.slots[:300])
+    farm.ingest = urls_of(farm, "store-1")
     set_failing(True)
+    eventually(lambda: is_answered(*scan.slots[300]))
     farm.send(scan, scan.slots[300:])
     farm.wait(scan)
     set_failing(False)

@@ -299,7 +299,8 @@ def test_a_coarse_clock_costs_no_frame_and_hides_no_ignored_trigger(tick_s, tick
 
 
 @pytest.mark.parametrize("period_s", [0.0156, 0.001])
-def test_a_steady_period_of_one_tick_is_no_coarse_clock(period_s):
+@pytest.mark.parametrize("late", [0, 0.45])
+def test_a_steady_period_of_one_tick_is_no_coarse_clock(period_s, late):
     beamline = Beamline("None", "None", variables=FLY | {"NumAngles": 300})
-    beamline.scan(steps_s=[period_s * (1 + (index == 150)) for index in range(300)])
+    beamline.scan(steps_s=[period_s * (1 + {20: late, 21: -late, 150: 1}.get(index, 0)) for index in range(300)])
     assert beamline.stop() == {0: projections(*range(150, 300))}

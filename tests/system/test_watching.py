@@ -8,13 +8,19 @@ import secrets
 import shutil
 import subprocess
 import time
+from unittest.mock import patch
 
 import h5py
 import numpy as np
 import pytest
 import tifffile
 
-from slicefarm import Client
+from slicefarm import AsyncClient, Client
+from slicefarm.client.reuse import Reuse
+from slicefarm.detector.unattended import Unattended
+from slicefarm.detector.watching import Needs
+from slicefarm.sources.files import Choices
+from slicefarm.sources.files.growing import GrowingScan
 from tests.sources.scan_files import Read, dxchange, write_hdf5
 from tests.system import writers
 from tests.system.commands import refusal, slicefarm, succeeds
@@ -319,8 +325,8 @@ def test_the_end_of_a_name_chooses_no_format(watch, tmp_path):
     assert {path.parent.name for path in tmp_path.glob("stacks/*/*.tif*")} == {"pin_nxs", "rod_npy", "0.5mm"}
 
 
-@pytest.mark.parametrize("has_one", [True, False])
-def test_a_scan_that_is_begun_keeps_its_lender(watch, tmp_path, has_one):
+@pytest.mark.parametrize(("has_one", "gets_one"), [(1, 1), (0, 1), (1, 0)])
+def test_a_scan_that_is_begun_keeps_its_lender(watch, tmp_path, has_one, gets_one):
     for seed in 1, 2:
         path = watch.write("lender.h5", seed).rename(tmp_path / "lender.h5")
         with h5py.File(path, "r+") as file:
@@ -330,11 +336,13 @@ def test_a_scan_that_is_begun_keeps_its_lender(watch, tmp_path, has_one):
         with watch.running("--planned-flats", 4, *["--darks-from", f"{watch.group}/1"] * has_one):
             list(itertools.islice(writer, 12))
             watch.until_saved("rock", 8)
-        with watch.running("--planned-flats", 4, "--darks-from", f"{watch.group}/2"):
+        with watch.running("--planned-flats", 4, *["--darks-from", f"{watch.group}/2"] * gets_one):
             list(itertools.islice(writer, 10))
             eventually(lambda: watch.saved("rock") > 15 or watch.saved("rock~2"), patience_s=120)
             list(writer)
             eventually(lambda: list(watch.out.glob("rock*.h5")), patience_s=120)
+    if has_one:
+        assert watch.once("--planned-flats", 4).returncode == 0
     assert watch.scans() == dict.fromkeys(["1", "2", "rock"], "complete")
 
 
@@ -360,3 +368,15 @@ def test_a_finished_file_that_is_being_submitted_with_other_flats_is_not_cancell
         client.put_frame(scan, "flats", 0, read.flats[0] + 1)
         client.put_frame(scan, "projections", 0, read.projections[0])
     assert watch.once().returncode == 0 and watch.scans() == {"rock": "acquiring", "rock~2": "complete"}
+
+
+async def test_a_finished_file_that_is_replaced_while_it_is_sent_leaves_no_unfinished_scan(watch):
+    async def send(seed):
+        growing = GrowingScan(watch.write("rock.h5", seed), Choices(center=15.5), {})
+        await Unattended(client, f"{watch.group}/rock", growing, Reuse(), 3).send("quiet", Needs())
+
+    async with AsyncClient.from_file(watch.farm.file) as client:
+        with patch.object(client, "put_frame", side_effect=InterruptedError), pytest.raises(InterruptedError):
+            await send(1)
+        await send(2)
+    assert watch.scans()["rock"] == "cancelled"

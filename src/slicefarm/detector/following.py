@@ -113,10 +113,12 @@ class Follower:
         with Guard(self._path, self._growing.choices) as guard:
             return await self.send_finished(guard)
 
-    async def send_finished(self, guard: Guard) -> ScanSettings:
+    async def send_finished(self, guard: Guard, on_new: Callable[[], Awaitable[object]] | None = None) -> ScanSettings:
         """It carries on with a scan that was begun while the file was being written."""
         await self.vet(source := guard.source)
         settings, is_new = await self._open(replace(source.settings, deadline_s=MAX_DEADLINE_S), source.jitters)
+        if is_new and on_new:
+            await on_new()
         await send_rounds(
             self._client, self._scan, source, settings, is_new, self._count, source.readers, self._reuse, guard
         )

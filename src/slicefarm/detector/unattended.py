@@ -42,7 +42,7 @@ from slicefarm.sources.files.stamps import Stamps, stamp_of
 _UNFINISHED, _WHOLE = ("acquiring", "stalled"), ("reconstructing", "complete")
 _COMPARED_AT_ONCE = 8
 _FREE, _DELETED = "unknown_scan", "deleted"
-_FOLLOWED, _GIVEN_UP = "followed", "given up"
+_BEGUN, _FOLLOWED, _GIVEN_UP = "begun", "followed", "given up"
 """Notes on unfinished scans. That on a scan whose frames are all saved is a `_Sent`."""
 
 
@@ -138,14 +138,17 @@ class Unattended:
                     if phase != "quiet" and await self._new_beginning(guard, scan):
                         return None
                     earlier.append(scan)
-                if state == "stalled" or (state in _UNFINISHED and not is_its and await self._note(scan) == _FOLLOWED):
+                if state == "stalled" or (state in _UNFINISHED and not is_its and await self._began(scan)):
                     await self._give_up(guard.source, scan)
         raise AssertionError("the names never end")
 
+    async def _began(self, scan: str) -> bool:
+        return await self._note(scan) in (_BEGUN, _FOLLOWED)
+
     async def _sends_as_it_began(self, scan: str) -> bool:
-        """For a followed scan that borrows other kinds of frame than today's flags do."""
+        """For a scan that borrows other kinds of frame than today's flags do."""
         borrowed = lenders_of(await self._client.recipe(scan)).lenders
-        if borrowed.keys() == self._reuse.lenders.keys() or await self._note(scan) != _FOLLOWED:
+        if borrowed.keys() == self._reuse.lenders.keys() or not await self._began(scan):
             return False
         try:
             with Guard(self._growing.path, replace(self._growing.choices, reused=frozenset(borrowed))) as guard:
@@ -158,7 +161,7 @@ class Unattended:
     async def _sends(self, guard: Guard, scan: str) -> bool:
         """False if the scan turns out to have other frames or settings."""
         try:
-            await (await self._follower(scan)).send_finished(guard)
+            await (await self._follower(scan)).send_finished(guard, lambda: self._write_note(scan, _BEGUN))
         except Problem as problem:
             if problem.code != "conflict":
                 raise
@@ -199,8 +202,9 @@ class Unattended:
 
     async def _is_of(self, guard: Guard, scan: str, state: str, now: _Sent) -> bool:
         """Whether it has all that the file says, and every saved frame has the digest of the file's."""
-        settings, note, source = (await self._client.recipe(scan)).settings, await self._note(scan), guard.source
-        kinds = tuple(kind for kind in reversed(FRAME_KINDS) if self._has_own(source, kind))
+        recipe, note, source = await self._client.recipe(scan), await self._note(scan), guard.source
+        settings, borrowed = recipe.settings, lenders_of(recipe).lenders if note else {}
+        kinds = tuple(kind for kind in reversed(FRAME_KINDS) if self._has_own(source, kind) and kind not in borrowed)
         other = unlike(settings, source.settings, source.jitters).keys() & self._said_by(source.settings, kinds)
         if (then := _Sent.read(note)).writes == now.writes and "angles_deg" not in other:
             if then.stamps == now.stamps:

@@ -109,7 +109,7 @@ class Pace:
         period_s = self._period_s()
         if len(self._intervals_s) < _MOST_INTERVALS and is_one_tick(period_s):  # A coarse clock soon skips a tick.
             each_s = *self._intervals_s, *_intervals_s([self._proved[-1], self.unproved[0]])
-            self._is_coarse |= any(abs(it / period_s - 1) > _CAUGHT_UP for it in each_s)
+            self._is_coarse |= any(min(abs(it / period_s - ticks) for ticks in (0, 2)) < _GAIN for it in each_s)
         self._is_coarse |= len(self._intervals_s) >= _SETTLED and is_one_tick(period_s) and self.is_uneven
         has_settled = (off := self._off_the_old_beat()) is not None and off < 1
         if period_s <= 0 or has_settled or not (self._lags(period_s) or self._has_only_drifted(period_s)):

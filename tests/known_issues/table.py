@@ -19,6 +19,7 @@ OPEN_BUGS = {
     "A bridge that is behind loses its queue if it is killed": [*shared("detectors/killed_pva_bridge_loses_frames")],
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
+        Plain("test_centres.py::test_half_a_turn_whose_first_views_are_partly_blocked_gets_its_centre"),
         Plain("test_centres.py::test_a_wide_laminate_gets_its_centre_in_a_beam_that_tilts"),
         Plain("test_centres.py::test_a_wide_sample_with_an_opaque_inclusion_gets_the_centre_that_its_doubt_names"),
         Plain("test_spoilt_scans.py::test_a_file_whose_flats_lead_a_wide_sample_that_shows_no_pattern_is_refused"),
@@ -39,6 +40,7 @@ OPEN_BUGS = {
         ),
     ],
     "The report can mislead": [
+        Plain("test_science.py::test_a_thin_plate_that_is_longer_than_the_view_is_not_blamed"),
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
     ],
     "Accepted scans can be late": [

@@ -1,8 +1,10 @@
 """The search gets some centres wrong, although the frames show the right one."""
 
+import numpy as np
 import pytest
 
 from experiments.centers import drifting, hidden, periodic
+from experiments.checks.scans import random_scan
 from slicefarm.engine import find_center
 from tests.known_issues.expecting import open_bug, the_bug
 
@@ -27,5 +29,14 @@ def test_a_wide_laminate_gets_its_centre_in_a_beam_that_tilts():
 def test_a_wide_sample_with_an_opaque_inclusion_gets_the_centre_that_its_doubt_names():
     made = hidden.FAMILIES["an inclusion, wide half turn"](17)
     search = find_center(made.settings, made.read_band)
+    with the_bug():
+        assert search.center == pytest.approx(made.center, abs=1)
+
+
+@open_bug
+def test_half_a_turn_whose_first_views_are_partly_blocked_gets_its_centre():
+    made = random_scan(2).but(rows=6, given_px=None)
+    (shade := np.ones((len(made.angles), made.columns)))[:18, :128] = 0.2
+    search = find_center(made.settings, made.but(spoil=lambda light: light * shade).read_band)
     with the_bug():
         assert search.center == pytest.approx(made.center, abs=1)

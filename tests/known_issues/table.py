@@ -6,6 +6,12 @@ The names of plain tests say what should hold, and does not.
 from tests.known_issues.rows import Plain, shared
 
 OPEN_BUGS = {
+    "A rebuild can fall short if stores failed too": [
+        Plain("test_copies.py::test_a_rebuild_knows_a_retaken_frame_although_its_receipt_was_lost_with_the_ledger"),
+    ],
+    "Third copies can wait": [
+        Plain("test_copies.py::test_stores_that_are_nine_tenths_full_take_the_third_copies_that_fit"),
+    ],
     "Two senders can mix one scan": [*shared("detectors/two_senders_mix_one_scan")],
     "A sound scan can fail as a mixture": [
         Plain("test_senders.py::test_a_lone_sender_that_opened_twice_may_retake_two_recent_neighbours"),
@@ -19,6 +25,7 @@ OPEN_BUGS = {
     "A bridge that is behind loses its queue if it is killed": [*shared("detectors/killed_pva_bridge_loses_frames")],
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
+        Plain("test_centres.py::test_half_a_turn_whose_first_views_are_partly_blocked_gets_its_centre"),
         Plain("test_centres.py::test_a_wide_laminate_gets_its_centre_in_a_beam_that_tilts"),
         Plain("test_centres.py::test_a_wide_sample_with_an_opaque_inclusion_gets_the_centre_that_its_doubt_names"),
         Plain("test_spoilt_scans.py::test_a_file_whose_flats_lead_a_wide_sample_that_shows_no_pattern_is_refused"),
@@ -39,6 +46,7 @@ OPEN_BUGS = {
         ),
     ],
     "The report can mislead": [
+        Plain("test_science.py::test_a_thin_plate_that_is_longer_than_the_view_is_not_blamed"),
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
     ],
     "Accepted scans can be late": [

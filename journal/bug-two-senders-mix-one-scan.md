@@ -23,7 +23,7 @@ Four more ways to a mixture were closed later:
 | Way | Now |
 |---|---|
 | Both opened the scan empty | That is a join too, unless the sender says that it has a share of one acquisition, as `simulate` does |
-| Both run at once over plain HTTP | A slot that was filled after the join may be the sender's own. Eight refusals among 17 neighbours count as repeated. A shorter run counts as one if its slots have just been filled, lie inside the scan, and no other is refused |
+| Both run at once over plain HTTP | A slot that was filled after the join may be the sender's own. Only ten refusals in a row count. A first version also counted eight among 17 neighbours, two that met, and any two of a series' earlier slots. The fault run's one sender, with its rivals, then had a sound series failed |
 | It opens the scan again after a refusal | The leader reads the ledger's refusals before each join. Those from just before two joins in a row still count |
 | The second has the client of 0.9.0 | Its `submit` compares by resending. So a store counts its refusals only once the same connection has added a projection |
 | The refusing store reports late, or dies | It writes the refusal to the ledger before it answers 409, and the leader reads those before a joined scan's first slice. Waiting for all stores' reports would have ended when one was given up on. A note whose clocks nobody can read goes by its wall clock: taken as new, it failed a sound series |
@@ -34,7 +34,7 @@ No frame of a single acquisition is ever refused, in any order, from any number 
 So no rule on the calls can refuse the one and accept the other. Nor can one on the pixels: the mixture is itself a possible acquisition, whose sender would make the same requests, byte for byte.
 The join and any doubt are in the scan's header, which earlier releases ignore, so they outlast a takeover.
 The script passes if the second `open` or a frame is refused, or if no slice is final within 40 s. Each of those would equally hit that sound resumption, or two senders of a half each. So it stays as an expected failure.
-Likewise, one refusal of a slot that was filled after the join, with no header, is what a single sender gives that repeats its `open` and retakes a frame.
+Likewise, a few refusals of slots that were filled after the join, with no header, are what a single sender gives that repeats its `open` and retakes some frames.
 A client of 0.9.0 that adds on some connections, and is refused only on others, is missed.
 A series is taken in order, so its volumes do not wait, and only repeated refusals stop it.
 

@@ -221,8 +221,6 @@ class Client:
         **facts: Any,
     ) -> Call:
         start_s, status, headers = self.history.now_s(), None, {} if action == "follow" else self._headers
-        if action == "open":  # It is one sender, however often it asks and whatever rivals it offers.
-            headers = headers | {"Slicefarm-Mixes": "0"}
         facts["token"], others = self.token, list[dict[str, Any]]()
         try:
             async with (

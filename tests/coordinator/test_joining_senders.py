@@ -125,8 +125,8 @@ def test_two_acquisitions_that_opened_an_empty_scan_do_not_complete_it():
 
 @pytest.mark.parametrize(
     ("before", "refused", "fails"),
-    [(30, [14, 15], True), (10, range(10), True), (30, [14], False), (10, [3, 4], False), (30, [3, 4, 20], False)],
-    ids=["they meet", "they race", "one retake", "two early retakes", "scattered retakes"],
+    [(30, [14, 15], False), (10, range(10), True), (30, [14], False), (10, [3, 4], False), (30, [3, 4, 20], False)],
+    ids=["two late retakes", "they race", "one retake", "two early retakes", "scattered retakes"],
 )
 def test_senders_that_say_nothing_of_themselves_show_by_a_run_of_refusals(before, refused, fails):
     story = Joined(0)

@@ -199,15 +199,23 @@ async def test_one_that_opened_it_empty_and_got_nothing_in_fails_no_scan(cluster
 
 
 @pytest.mark.parametrize("fps", [0.5, 100])
-@pytest.mark.parametrize("they_meet", [True, False])
-def test_two_acquisitions_at_once_over_plain_http_give_no_slice(farm, they_meet, fps):
+def test_two_acquisitions_at_once_over_plain_http_give_no_slice(farm, fps):
     farm.open(scan := random_scan(angles=20, fps=fps))
     farm.ask("PUT", scan_path(scan.name), json=scan.settings)
     farm.send(scan, [slot for slot in scan.slots if slot[0] != "projections"])
-    for turn in range(11 if they_meet else 20):
-        for take in (turn % 2, 1 - turn % 2):
-            index = 19 - turn if take and they_meet else turn
+    for index in range(20):
+        for take in (index % 2, 1 - index % 2):
             pixels = (scan.frames["projections"][index] + take).tobytes()
             farm.ask("PUT", f"{scan_path(scan.name)}/projections/{index}", farm.ingest, data=pixels)
     farm.wait(scan, "failed")
     assert farm.status(scan)["final_slices"] == 0
+
+
+def test_one_sender_of_a_series_may_open_it_again_and_retake_scattered_frames(farm):
+    begin(farm, series := random_series(30, fps=SLOW.fps, max_projections=30))
+    assert put(farm, series, range(20)).ok and farm.declare(series).status_code == 200 and put(farm, series, [20]).ok
+    series.frames["projections"][:20] += 1
+    assert {put(farm, series, [index]).status_code for index in (0, 3, 4, 5, 7, 8, 10, 12, 13, 15)} == {409}
+    assert put(farm, series, range(21, 30)).ok
+    eventually(lambda: farm.status(series)["state"] in ("failed", "complete"))
+    assert farm.status(series)["state"] == "complete"

@@ -1,13 +1,23 @@
-"""One acquisition that is taken for two."""
+"""Requests that one sender and two acquisitions can both make."""
 
 from tests.coordinator.test_joining_senders import Joined
 from tests.known_issues.expecting import open_bug, the_bug
 
 
 @open_bug
-def test_a_lone_sender_that_opened_twice_may_retake_two_recent_neighbours():
-    (story := Joined(0)).adds(30)
-    story.is_refused(26, 27)
+def test_a_lone_sender_that_resumed_may_retake_an_earlier_frame():
+    (story := Joined()).adds(20)
+    story.is_refused(3)
     has_failed = story.has_failed()
     with the_bug():
         assert not has_failed
+
+
+@open_bug
+def test_two_acquisitions_over_plain_http_that_stop_where_they_meet_give_no_slice():
+    story = Joined(0)
+    story.stage.save(story.scan)
+    story.is_refused(14, 15)
+    has_failed = story.has_failed()
+    with the_bug():
+        assert has_failed

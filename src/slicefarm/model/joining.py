@@ -6,9 +6,9 @@ MIXES_HEADER = "Slicefarm-Mixes"
 """1 if a conflict would show that this sender has added to another acquisition's scan, and 0 if it would not.
 
 A sender that opens a scan with 0 knows that the scan's other senders have the same acquisition."""
-REFUSED_RUN = 8
+REFUSED_RUN = 10
 """A sender may retake a frame of its own. Other pixels for so many in a row are another acquisition's."""
-NOTED_REFUSALS = 2 * REFUSED_RUN
+NOTED_REFUSALS = 16
 """The ledger has so many places for each scan's."""
 _LEAST_HOLD_S, _MOST_HOLD_S, _HELD_INTERVALS = 1.0, 10.0, 3
 

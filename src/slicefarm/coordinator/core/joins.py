@@ -6,7 +6,6 @@ Requests do not say who sends them, so a refusal counts if projections were bein
 """
 
 import math
-from collections import deque
 from collections.abc import Callable, MutableMapping
 from dataclasses import dataclass, field
 from weakref import WeakKeyDictionary
@@ -38,22 +37,13 @@ class _Join:
     """Empty if that is not known."""
     refused: set[int] = field(default_factory=set)
     """A few projections of another sender, for which other pixels have come since."""
-    retaken: set[int] = field(default_factory=set)
-    """Other refused projections. Their senders may have saved the first pixels too."""
-    has_long_run: bool = False
-    is_one_run: bool = False
-    """Two acquisitions differ in every frame, so their refusals lie close together. A short run counts as one."""
+    retaken: dict[int, float] = field(default_factory=dict)
+    """Other refused projections, with their times. Their senders may have saved the first pixels too."""
     refused_s: float = -math.inf
     """By the term's clock."""
     is_suspect: bool = False
     refused_before: set[int] = field(default_factory=set)
     """Just before it."""
-    gaps: deque[tuple[float, bytes]] = field(default_factory=deque)
-    """What the scan lacked at its latest changes, with their times."""
-
-    @property
-    def refusals(self) -> int:
-        return max(len(self.refused), 2 * self.has_long_run, self.is_one_run)
 
     def follow(self, last: "_Join") -> None:
         """A stray's refusal may happen to come just before a resumption. Twice running, it is one sender's retry."""
@@ -62,36 +52,30 @@ class _Join:
             self.refused, self.refused_s = last.refused | last.refused_before, last.refused_s
 
     def note(self, scan: Queued, conflict: Conflict, at_s: float) -> None:
-        if counts := conflict.is_anothers or self._had(scan, conflict.index):
-            self.refused = {min(self.refused | {conflict.index}), max(self.refused | {conflict.index})}
-        else:
-            if len(self.retaken) == _MOST_REFUSED:
-                self.retaken.clear()
-            self.retaken.add(conflict.index)
-            near = self.retaken.intersection(range(conflict.index - REFUSED_RUN, conflict.index + REFUSED_RUN + 1))
-            self.is_one_run = 1 < len(self.retaken) == len(near) == max(near) - min(near) + 1
-            self.is_one_run &= self._may_have_met_at(scan, near)
-            self.has_long_run |= len(near) >= REFUSED_RUN
-            counts = self.is_one_run or self.has_long_run
-        if counts:
+        is_anothers = conflict.is_anothers or self._had(scan, conflict.index)
+        if shown := {conflict.index} if is_anothers else self._run_with(scan, conflict.index, at_s):
+            self.refused = {min(self.refused | shown), max(self.refused | shown)}
             self.refused_s = max(self.refused_s, at_s)
 
-    def note_gaps(self, scan: Scan) -> None:
-        if not self.gaps or self.gaps[-1][1] != scan.unsaved.lacking:
-            self.gaps.append((scan.silent_since_s, bytes(scan.unsaved.lacking)))
-        while len(self.gaps) > 2 and self.gaps[1][0] < scan.silent_since_s - hold_s(scan.declared):
-            self.gaps.popleft()
+    def _run_with(self, scan: Queued, index: int, at_s: float) -> set[int]:
+        """Two acquisitions differ in every frame, so only an unbroken run counts. A series is retaken from 0."""
+        if len(self.retaken) == _MOST_REFUSED:
+            del self.retaken[next(iter(self.retaken))]
+        self.retaken[index] = max(at_s, self.retaken.get(index, at_s))
 
-    def _may_have_met_at(self, scan: Queued, indexes: set[int]) -> bool:
-        """Two senders meet inside the scan, at slots that have only just been filled."""
-        if not (isinstance(scan, Scan) and self.gaps) or indexes & {0, scan.settings.angles - 1}:
-            return False
-        lacked = self.gaps[0][1]
-        return not any(lacked) or any(lacked[scan.settings.position("projections", index)] for index in indexes)
+        def end(at: int, step: int) -> int:
+            while abs(self.retaken.get(at + step, math.inf) - self.retaken[at]) < hold_s(scan.declared):
+                if abs((at := at + step) - index) == REFUSED_RUN:
+                    break
+            return at
+
+        first, last = end(index, -1), end(index, 1)
+        return {first, last} if last - first + 1 >= REFUSED_RUN or first == 0 < last < self.projections else set()
 
     def _had(self, scan: Queued, index: int) -> bool:
+        """Of a series, only the number of its projections is known."""
         if not (isinstance(scan, Scan) and self.projections):
-            return index < self.projections
+            return False
         return not (self.lacking and self.lacking[scan.settings.position("projections", index)])
 
 
@@ -113,8 +97,6 @@ class Joins:
             last, join = self._latest.get(scan), _Join(scan.saved_projections, self._unix_s(), lacking)
             if last and last.projections == join.projections and join.at_s - last.refused_s < hold_s(scan.declared):
                 join.follow(last)
-            if isinstance(scan, Scan):
-                join.note_gaps(scan)
             self._latest[scan] = join
             self._record(scan, scan.saved_projections, scan.failures.verdict == _MIXED)
 
@@ -175,14 +157,12 @@ class Joins:
         """If frames go on long after a single refusal, its sender has given up, and they are the earlier sender's."""
         if not (join := self._adding(scan)):
             return
-        if isinstance(scan, Scan):
-            join.note_gaps(scan)
-        near_s, is_repeated, now_s = hold_s(scan.declared), join.refusals > 1, self._unix_s()
+        near_s, is_repeated, now_s = hold_s(scan.declared), len(join.refused) > 1, self._unix_s()
         added_ago_s = [self._fleet.now_s - scan.silent_since_s]
-        if isinstance(scan, Scan) and join.refusals:  # Its last frame may have been heard of late.
+        if isinstance(scan, Scan) and join.refused:  # Its last frame may have been heard of late.
             added_ago_s += scan.last_frame.ago_s(self._clocks, now_s)
         is_near = any(abs(now_s - ago_s - join.refused_s) < near_s for ago_s in added_ago_s)
-        join.is_suspect = is_near and join.refusals > (0 if isinstance(scan, Scan) else 1)
+        join.is_suspect = is_near and (is_repeated or isinstance(scan, Scan))
         if join.is_suspect and (is_repeated or is_last_chance or self._fleet.now_s - scan.silent_since_s >= near_s):
             scan.failures.verdict = _MIXED
         self._record(scan, join.projections, join.is_suspect or scan.failures.verdict == _MIXED)

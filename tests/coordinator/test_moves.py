@@ -95,3 +95,13 @@ def test_a_leader_whose_file_has_most_nodes_elsewhere_takes_over_no_join(kept, i
         for role in ("ledgers", "coordinators", "stores")
     }
     assert ("s9" not in lead_with(stage, replace(plain, **moved)).farm.fleet.members) == is_a_copy
+
+
+def test_a_trial_on_the_addresses_that_the_whole_cluster_has_left_takes_over_no_join():
+    plain, roles = file_with(), ("ledgers", "coordinators", "stores")
+    moved = {role: [replace(it, port=it.port + 1000) for it in getattr(plain, role)] for role in roles}
+    stage = lead_with(lead_with(Stage(), file_with()), replace(plain, **moved))
+    joined = replace(plain.stores[0], name="s9", machine="s9", port=99, data_dir="/s9")
+    stage.farm.enrolling.joining_requested(Nodes.of([joined]), stage.farm.roll_call)
+    assert "s9" in lead_with(stage, replace(plain, **moved)).farm.fleet.members
+    assert "s9" not in lead_with(stage, plain).farm.fleet.members

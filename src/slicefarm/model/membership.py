@@ -38,7 +38,7 @@ class Membership(Mapping[str, "StoreNode"]):
 
     def change(self, changes: "Changes | None", among: Collection["Node"] = ()) -> None:
         """None is no news. Changes that come from a disk were made `among` those nodes, if that is known."""
-        if changes and among and self._is_elsewhere_than([*among, *changes.former.all]):
+        if changes and among and self.is_elsewhere_than([*among, *changes.former.all]):
             changes = changes.without_joins()
         self.changes = changes or self.changes
         if changes and changes.digest != self.digest:
@@ -56,7 +56,7 @@ class Membership(Mapping[str, "StoreNode"]):
         members.change(changes)
         return members
 
-    def _is_elsewhere_than(self, nodes: Collection["Node"]) -> bool:
+    def is_elsewhere_than(self, nodes: Collection["Node"]) -> bool:
         """Whether the file has most of them where they never were, as that of a trial on their disks would."""
         names, known = {node.name for node in nodes}, {(node.name, node.host, node.port) for node in nodes}
         stayed = [(it.name, it.host, it.port) in known for role in self._listed for it in role if it.name in names]

@@ -22,6 +22,8 @@ def take_over_members(catalog: Catalog, fleet: Fleet) -> None:
     if (taken := fleet.members.changes) and taken != catalog.changes:
         catalog.changes = taken
         catalog.writes.append(Write({MEMBERS_KEY: msgspec.msgpack.encode(catalog.changes)}))
+    if fleet.members.is_elsewhere_than([*catalog.places.all, *catalog.changes.former.all]):
+        catalog.places = Nodes()  # A later copy may run on the machines that it has left.
     fleet.members_changed(catalog.changes)
 
 

@@ -24,9 +24,11 @@ Four more ways to a mixture were closed later:
 |---|---|
 | Both opened the scan empty | That is a join too, unless the sender says that it has a share of one acquisition, as `simulate` does |
 | Both run at once over plain HTTP | A slot that was filled after the join may be the sender's own. Only ten refusals in a row count. A first version also counted eight among 17 neighbours, two that met, and any two of a series' earlier slots. The fault run's one sender, with its rivals, then had a sound series failed |
-| It opens the scan again after a refusal | The leader reads the ledger's refusals before each join. Those from just before two joins in a row still count |
+| It opens the scan again after a refusal | The leader reads the ledger's refusals before each join. |
 | The second has the client of 0.9.0 | Its `submit` compares by resending. So a store counts its refusals only once the same connection has added a projection |
 | The refusing store reports late, or dies | It writes the refusal to the ledger before it answers 409, and the leader reads those before a joined scan's first slice. Waiting for all stores' reports would have ended when one was given up on. A note whose clocks nobody can read goes by its wall clock: taken as new, it failed a sound series |
+
+At first, any refusal of a slot from before the join counted. A model's record of one plain sender then showed a sound scan that had failed, which is worse. Without the header, those too now count only in a run.
 
 No frame of a single acquisition is ever refused, in any order, from any number of senders.
 
@@ -48,6 +50,6 @@ A series is taken in order, so its volumes do not wait, and only repeated refusa
 | Any 409 fails a joined scan | A retake that was refused at once would end a sound scan |
 
 **Cost.** Joining an unfinished scan takes three more requests, and up to three acknowledgements in turn. A resumed scan's last frame waits for 1 to 10 s, unless a saved projection has matched by then.
-The slices of any scan that is opened twice wait for 1 to 11 s. A store may now write 16 small values of an open scan in the ledger. A sound scan can fail, and need a re-run, if a sender over plain HTTP without that header is refused twice while the first is live, or once in its last second.
+The slices of any scan that is opened twice wait for 1 to 11 s. A store may now write 16 small values of an open scan in the ledger. A sound scan can fail, and need a re-run, if a stray sender over plain HTTP is refused ten times in a row, or for the first three projections, while the first is live.
 
 **Test.** `tests/detector/test_two_senders.py`, and `tests/coordinator/test_joining_senders.py` for the leader's part. Those for senders that opened the scan empty run at 100 frames a second too. Two tries at forcing a stale count on real nodes passed without the fix.

@@ -47,9 +47,11 @@ class Joined:
             self.stage.save(self.scan, [slot])
             self.stage.wait(0.1)
 
-    def is_refused(self, *indexes, ago_s=0):
+    def is_refused(self, *indexes, ago_s=0, is_anothers=False):
         at = {"first": self.stage.farm.unix_s - ago_s}
-        self.stage.stores = {"conflicts": [Conflict(self.scan.id, f"projections/{index}", at) for index in indexes]}
+        self.stage.stores = {
+            "conflicts": [Conflict(self.scan.id, f"projections/{index}", at, is_anothers) for index in indexes]
+        }
         self.stage.stores_report()
         self.stage.stores = {}
 
@@ -62,7 +64,7 @@ class Joined:
 
 def test_a_refusal_just_after_the_last_gap_fails_the_scan():
     (story := Joined()).adds(20)
-    story.is_refused(9)
+    story.is_refused(9, is_anothers=True)
     assert story.has_failed()
 
 
@@ -74,7 +76,7 @@ def test_so_does_a_sender_that_goes_on_through_its_refusals():
 
 def test_a_later_sender_cannot_complete_what_a_retake_has_added_to():
     (story := Joined()).adds(5)
-    story.is_refused(9)
+    story.is_refused(9, is_anothers=True)
     story.joins()
     story.adds(15)
     assert story.has_failed()
@@ -82,7 +84,7 @@ def test_a_later_sender_cannot_complete_what_a_retake_has_added_to():
 
 def test_a_live_sender_outlasts_another_that_gives_up_at_its_first_refusal():
     (story := Joined()).adds(2)
-    story.is_refused(0)
+    story.is_refused(0, is_anothers=True)
     story.adds(18)
     assert not story.has_failed()
 
@@ -105,14 +107,14 @@ def test_refusals_of_the_joiners_own_frames_or_from_before_it_show_nothing():
 def test_a_new_leader_knows_of_the_join(refused):
     (story := Joined()).adds(5)
     if refused == "before":
-        story.is_refused(9)
+        story.is_refused(9, is_anothers=True)
     record_frames((stage := story.stage).ledger, story.scan.id, story.scan.records)
     stage.settle()
     stage.fail_over()
     story.scan = stage.farm.catalog.open[story.scan.id]
     story.adds(15)
     if refused == "after":
-        story.is_refused(9)
+        story.is_refused(9, is_anothers=True)
     assert story.has_failed() == (refused != "never")
 
 
@@ -151,7 +153,7 @@ async def test_a_refusal_that_no_store_reports_is_found_in_the_ledger(ago_s, sli
     async with next_term(stage) as term:
         term.read_clock()
         scan, at = term.farm.catalog.open[story.scan.id], term.farm.clocks.own_at(term.farm.unix_s - ago_s)
-        conflict = msgspec.msgpack.encode(Conflict(scan.id, "projections/9", at))
+        conflict = msgspec.msgpack.encode(Conflict(scan.id, "projections/9", at, True))
         await term.ledger.transact(put={ScanKeys(scan.id).refused + "9": conflict})
         with patch.object(term, "read_clock"):
             stage.wait(2)
@@ -165,7 +167,7 @@ async def test_a_repeated_open_does_not_overtake_a_refusal():
     record_frames((stage := story.stage).ledger, story.scan.id, story.scan.records)
     stage.settle()
     async with next_term(stage) as term:
-        conflict = msgspec.msgpack.encode(Conflict(story.scan.id, "projections/9", {}))
+        conflict = msgspec.msgpack.encode(Conflict(story.scan.id, "projections/9", {}, True))
         await term.ledger.transact(put={ScanKeys(story.scan.id).refused + "9": conflict})
         request = make_mocked_request("PUT", "/", match_info={"group": "g", "name": "a"})
         with patch.object(public, "read_json", return_value=story.scan.declared):
@@ -173,14 +175,10 @@ async def test_a_repeated_open_does_not_overtake_a_refusal():
         assert "two acquisitions" in str(term.farm.catalog.open[story.scan.id].failures.verdict)
 
 
-@pytest.mark.parametrize(("refusals", "fails"), [(10, True), (1, False)])
-def test_a_retake_that_opens_the_scan_again_after_each_refusal_is_no_resumption(refusals, fails):
-    story = Joined()
-    for index in range(refusals):
-        story.is_refused(index)
-        story.joins()
-    story.adds(20)
-    assert story.has_failed() == fails
+def test_a_lone_sender_that_resumed_may_retake_scattered_frames():
+    (story := Joined()).adds(20)
+    story.is_refused(0, 1, 3, 8, 9, 10)
+    assert not story.has_failed()
 
 
 def test_a_lone_sender_may_open_twice_and_retake_its_last_two_frames():
@@ -192,7 +190,7 @@ def test_a_lone_sender_may_open_twice_and_retake_its_last_two_frames():
 def test_old_refusals_on_a_clock_that_nobody_can_read_show_nothing():
     (story := Joined()).adds(20)
     for index in 3, 7:
-        old = Conflict(story.scan.id, f"projections/{index}", {"gone": 5}, unix_s=story.stage.farm.unix_s - 10)
+        old = Conflict(story.scan.id, f"projections/{index}", {"gone": 5}, True, unix_s=story.stage.farm.unix_s - 10)
         story.stage.farm.joins.frame_refused(old)
     assert not story.has_failed()
 

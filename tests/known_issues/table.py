@@ -15,9 +15,7 @@ OPEN_BUGS = {
     "Two senders can mix one scan": [
         *shared("detectors/two_senders_mix_one_scan"),
         Plain("test_senders.py::test_two_acquisitions_over_plain_http_that_stop_where_they_meet_give_no_slice"),
-    ],
-    "A sound scan can fail as a mixture": [
-        Plain("test_senders.py::test_a_lone_sender_that_resumed_may_retake_an_earlier_frame"),
+        Plain("test_senders.py::test_a_retake_over_plain_http_that_stops_at_its_first_refusal_gives_no_slice"),
     ],
     "A bridge's series can wait for flats or darks that were never taken": [
         Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),

@@ -5,12 +5,12 @@ from tests.known_issues.expecting import open_bug, the_bug
 
 
 @open_bug
-def test_a_lone_sender_that_resumed_may_retake_an_earlier_frame():
+def test_a_retake_over_plain_http_that_stops_at_its_first_refusal_gives_no_slice():
     (story := Joined()).adds(20)
-    story.is_refused(3)
+    story.is_refused(9)
     has_failed = story.has_failed()
     with the_bug():
-        assert not has_failed
+        assert has_failed
 
 
 @open_bug

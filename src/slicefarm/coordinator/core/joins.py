@@ -2,7 +2,8 @@
 
 A sender that joins a scan may be resuming it, or taking it again. The second shows only where it offers other pixels
 for an earlier projection, and that may be just after its last gap. So the slices wait for a few frame intervals.
-Requests do not say who sends them, so a refusal counts if projections were being added at about the same time.
+A refusal counts if projections were being added at about the same time, and if its sender says that the slot is
+another's or it is one of a long run. A single sender may retake any few frames.
 """
 
 import math
@@ -33,8 +34,6 @@ class _Join:
     projections: int
     at_s: float = -math.inf
     """By the term's clock."""
-    lacking: bytes = b""
-    """Empty if that is not known."""
     refused: set[int] = field(default_factory=set)
     """A few projections of another sender, for which other pixels have come since."""
     retaken: dict[int, float] = field(default_factory=dict)
@@ -42,23 +41,14 @@ class _Join:
     refused_s: float = -math.inf
     """By the term's clock."""
     is_suspect: bool = False
-    refused_before: set[int] = field(default_factory=set)
-    """Just before it."""
-
-    def follow(self, last: "_Join") -> None:
-        """A stray's refusal may happen to come just before a resumption. Twice running, it is one sender's retry."""
-        self.refused_before = last.refused
-        if last.refused_before and last.refused - last.refused_before:
-            self.refused, self.refused_s = last.refused | last.refused_before, last.refused_s
 
     def note(self, scan: Queued, conflict: Conflict, at_s: float) -> None:
-        is_anothers = conflict.is_anothers or self._had(scan, conflict.index)
-        if shown := {conflict.index} if is_anothers else self._run_with(scan, conflict.index, at_s):
+        if shown := {conflict.index} if conflict.is_anothers else self._run_with(scan, conflict.index, at_s):
             self.refused = {min(self.refused | shown), max(self.refused | shown)}
             self.refused_s = max(self.refused_s, at_s)
 
     def _run_with(self, scan: Queued, index: int, at_s: float) -> set[int]:
-        """Two acquisitions differ in every frame, so only an unbroken run counts. A series is retaken from 0."""
+        """Two acquisitions differ in every frame, so only an unbroken run counts. A retake usually begins at 0."""
         if len(self.retaken) == _MOST_REFUSED:
             del self.retaken[next(iter(self.retaken))]
         self.retaken[index] = max(at_s, self.retaken.get(index, at_s))
@@ -70,13 +60,9 @@ class _Join:
             return at
 
         first, last = end(index, -1), end(index, 1)
-        return {first, last} if last - first + 1 >= REFUSED_RUN or first == 0 < last < self.projections else set()
-
-    def _had(self, scan: Queued, index: int) -> bool:
-        """Of a series, only the number of its projections is known."""
-        if not (isinstance(scan, Scan) and self.projections):
-            return False
-        return not (self.lacking and self.lacking[scan.settings.position("projections", index)])
+        return (
+            {first, last} if last - first + 1 >= REFUSED_RUN or (first == 0 and 1 < last < self.projections) else set()
+        )
 
 
 class Joins:
@@ -93,11 +79,7 @@ class Joins:
             and (scan.saved_projections or not is_share)
         ):
             self._judge(scan, is_last_chance=True)
-            lacking = bytes(scan.unsaved.lacking) if isinstance(scan, Scan) else b""
-            last, join = self._latest.get(scan), _Join(scan.saved_projections, self._unix_s(), lacking)
-            if last and last.projections == join.projections and join.at_s - last.refused_s < hold_s(scan.declared):
-                join.follow(last)
-            self._latest[scan] = join
+            self._latest[scan] = _Join(scan.saved_projections, self._unix_s())
             self._record(scan, scan.saved_projections, scan.failures.verdict == _MIXED)
 
     def frame_refused(self, conflict: Conflict) -> None:

@@ -17,4 +17,7 @@ A takeover also walked over all the original's frames once for each re-run.
 
 **Cost.** A leader that spins for ever is replaced after 11 s, and not 1.2 s. While its beat is over 1.2 s late, a leader still answers 503. The runs with 1,000 workers were not repeated.
 
+**Smaller runs, on three cores.** `benchmarks.facility --workers 100 --processes 2 --stores 15 --racks 5 --beamlines 0.1` saturated them for 42 s. It had two leaders, as its lost rack asks, and no slice was wrong or late.
+Sixteen stores refused a rush of 50,000 tiny frames a second, and saved one of 2,400. **They accepted one of 8,000, and its senders gave up**, since writes to the ledger timed out. That is open. It did not end in 75 s without the wait for marks either.
+
 **Tests.** `tests/coordinator/test_pulse.py`, `tests/coordinator/test_borrowing.py`, and the last of `tests/net/test_turns.py`.

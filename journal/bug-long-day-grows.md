@@ -135,3 +135,24 @@ It ran on c0fdf17b, on five cores that nothing else used, and on eight for readi
 | `level_usage` | One member had 173.5 MB in the period of its restart, where 173.0 is allowed. It had 162.5 before. Why it had more afterwards was not found out |
 
 So the long tails, refusals and open files of the last run came from its crowded cores. The growth is real.
+
+## The heap that spread
+
+Once glibc has unmapped one buffer of 256 kB, it cuts the next ones from the heap. Small objects that live on split the gaps that closed TLS connections leave, so new ones go further up.
+Coordinators and ledger nodes now fix the threshold for mapping at 128 kB, before they make any connection. These are the leader's figures in a day of tiny scans at twice the rate, from one run each.
+
+| Minute 2 to 10, MB | Span of the heap | Resident heap |
+|---|---|---|
+| Before | 42 to 69 | 30 to 35 |
+| With the threshold | 27 to 31 | 26 to 26 |
+
+**Cost.** Each read from a TLS connection may map and unmap a buffer. That was not timed. **Test.** `tests/system/test_memory.py`.
+
+| What an etcd gains | Why |
+|---|---|
+| About 4 kB for each scan's keys | Nearly all of it is the mapped database. A deleted name must get 410 for ever, so this stays |
+| 2 to 7 MB whenever another member rejoins | That explains the excess in the last run's restart. Smaller pages for the joiner's audit changed nothing, so it is probably what etcd keeps for each peer |
+
+The long day then ran on d480f6db, on five cores. **It failed, and the growth is not gone.** Tests shared those cores for its first 22 periods, which had 47 of its 48 refusals.
+Later medians of tails were 0.8 to 1.1 s in the periods that were looked at. All memory kept within `level_usage`, but from period 2 to 41 the leader still gained 16 MB, of which 10 by period 11, and each member 16 or 17.
+One member had 117.5 open files in the period of the restart, where 115 are allowed.

@@ -7,6 +7,7 @@
 **Fix.** Both also say where the other nodes were. A node whose configuration has most of them at new addresses takes over no join, and such a leader removes the joins from its ledger.
 
 **A failed attempt.** At first one known address made a file the original's. A model testing that ran a trial's store on a retired machine, and six of the trial's frames went into the original's open scan.
+Another ran a whole trial on the machines that the cluster had left, so a leader now forgets the old addresses after such a move. After moves of one node at a time it does not.
 
 **What stays.** 0.9.0 recorded only the addresses of nodes that joined or moved. On its disks, a trial's file cannot be told from the original's file from before the join, which must go on working.
 

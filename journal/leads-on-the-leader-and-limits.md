@@ -21,8 +21,7 @@ Models that tested 0.9.0 from outside left these leads. Each fix has a test that
 | Archived scans leave empty folders in `blobs/` | None was left ten minutes into a long day, and a store does not list them | |
 | systemd stops a store whose viewing process is killed for memory | So its default says. The unit now has `OOMPolicy=continue`. It was not run under systemd | `tests/access/test_deployment.py` |
 | Viewers have an allowance of memory beside that of readers | So they have, and the manual now says so. With one for both, a hung view would hold up readers | |
-
-Not tried: `up` with 200 queued re-runs.
+| `up` may never start with 200 queued re-runs | One group got only 60 accepted. With those, a lone coordinator served 16 s after its restart, on crowded cores. `up` waits about 70 | |
 
 A model that tested the ledger's fixes left three more.
 

@@ -50,6 +50,9 @@ OPEN_BUGS = {
         Plain("test_science.py::test_a_thin_plate_that_is_longer_than_the_view_is_not_blamed"),
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
     ],
+    "A rush of tiny frames can swamp stores that share their cores": [
+        Plain("test_long_runs.py::test_an_accepted_rush_of_tiny_frames_is_saved_by_sixteen_stores_on_three_cores"),
+    ],
     "Accepted scans can be late": [
         Plain(
             "test_long_runs.py::test_a_fast_series_on_four_shared_cores_keeps_up_at_the_least_stride_that_is_accepted"

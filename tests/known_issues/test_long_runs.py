@@ -72,6 +72,18 @@ def shift_on_slow_stores():
 
 
 @by_chance
+def test_an_accepted_rush_of_tiny_frames_is_saved_by_sixteen_stores_on_three_cores():
+    cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:3]))
+    flags = "--rows 2 --columns 16 --angles 8000 --fps 1000 --scans 8 --period-s 0.01 --senders 8 --stores 16 "
+    flags += "--coordinators 2 --workers 2 --deadline-s 600 --reserve-mb 0 --data-in /dev/shm"
+    command = ["taskset", "-c", cores, sys.executable, "-m", "benchmarks.tail", *flags.split()]
+    done = subprocess.run(command, cwd=HERE.parents[1], capture_output=True, text=True)
+    with the_bug():
+        assert "Gave up after" not in done.stderr
+    assert not done.returncode or "for lack of stores" in done.stderr, done.stderr
+
+
+@by_chance
 def test_memory_open_files_and_tails_stay_level_through_a_long_day(tmp_path):
     broken = broken_promises(tmp_path, "day", "--periods", "42")
     with the_bug():

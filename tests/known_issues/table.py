@@ -12,9 +12,10 @@ OPEN_BUGS = {
     "Third copies can wait": [
         Plain("test_copies.py::test_stores_that_are_nine_tenths_full_take_the_third_copies_that_fit"),
     ],
-    "Two senders can mix one scan": [*shared("detectors/two_senders_mix_one_scan")],
-    "A sound scan can fail as a mixture": [
-        Plain("test_senders.py::test_a_lone_sender_that_opened_twice_may_retake_two_recent_neighbours"),
+    "Two senders can mix one scan": [
+        *shared("detectors/two_senders_mix_one_scan"),
+        Plain("test_senders.py::test_two_acquisitions_over_plain_http_that_stop_where_they_meet_give_no_slice"),
+        Plain("test_senders.py::test_a_retake_over_plain_http_that_stops_at_its_first_refusal_gives_no_slice"),
     ],
     "A bridge's series can wait for flats or darks that were never taken": [
         Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),
@@ -25,6 +26,7 @@ OPEN_BUGS = {
     "A bridge that is behind loses its queue if it is killed": [*shared("detectors/killed_pva_bridge_loses_frames")],
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
+        Plain("test_centres.py::test_half_a_turn_whose_first_views_are_partly_blocked_gets_its_centre"),
         Plain("test_centres.py::test_a_wide_laminate_gets_its_centre_in_a_beam_that_tilts"),
         Plain("test_centres.py::test_a_wide_sample_with_an_opaque_inclusion_gets_the_centre_that_its_doubt_names"),
         Plain("test_spoilt_scans.py::test_a_file_whose_flats_lead_a_wide_sample_that_shows_no_pattern_is_refused"),
@@ -45,7 +47,11 @@ OPEN_BUGS = {
         ),
     ],
     "The report can mislead": [
+        Plain("test_science.py::test_a_thin_plate_that_is_longer_than_the_view_is_not_blamed"),
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
+    ],
+    "A rush of tiny frames can swamp stores that share their cores": [
+        Plain("test_long_runs.py::test_an_accepted_rush_of_tiny_frames_is_saved_by_sixteen_stores_on_three_cores"),
     ],
     "Accepted scans can be late": [
         Plain(

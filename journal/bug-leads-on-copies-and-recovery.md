@@ -33,3 +33,4 @@ Models that tested 0.9.0 from outside left these without a script. *Read* means 
 | A status took 5.5 s after a store died during a scan of 100,000 frames | Not tried |
 | A wide scan beside a rack whose stores are paused or take no writes | Nothing was lost (`tests/system/test_racks.py`). A frame that was sent just as one of two racks was paused got no answer in 30 s, and a repeat got one |
 | NFS | Not tried |
+| Seed 1 of the campaign | It broke `everything_finishes`, `two_copies` and `back_after_second_restart` once, on four cores that four system tests used too. Alone on them it passed. The cause is not proven |

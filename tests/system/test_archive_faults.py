@@ -59,7 +59,8 @@ def test_nothing_is_written_to_a_mount_point_or_erased_for_it_even_by_a_new_lead
         restart(farm, "coordinator-0", "store-0")
         archive(farm, scan)
         eventually(lambda: held_up(farm, scan))
-        assert sum(not it.name.startswith("archiving") for it in blobs_on(farm)) == 2 * (len(scan.slots) + scan.rows + 1)
+        copies = [blob for blob in blobs_on(farm) if not blob.name.startswith("archiving")]
+        assert len(copies) == 2 * (len(scan.slots) + scan.rows + 1)
     archived(farm, scan)
     farm.check(scan)
     with unmounted(folder):

@@ -38,3 +38,17 @@ The margin of 1.5 still rests on few layouts, so `test_a_fast_series_on_four_sha
 With 14 nodes and the checker on four cores, a rush at four times the usual pace got refusals in up to 3.0 s, and delayed an earlier scan by 4.2 s. Every deadline was kept.
 At the usual pace, with two clusters on five cores, those were 0.4 and 0.35 s. With three such clusters on the four cores, one refusal took 104 s, and the run was stopped.
 [One cause is fixed](bug-refusals-wait-behind-readers.md). `test_a_fourfold_rush_onto_fourteen_nodes_on_four_cores_is_refused_quickly_and_delays_nobody` is expected to fail.
+
+## The checks on shared cores
+
+All of these ran on five cores of a busy machine: two `overload` runs at a time, or three scripts.
+
+| Check | Outcome |
+|---|---|
+| `overload`, on 88022a29 | All five resources passed |
+| The same on d708ef08, beside a full CI | `compute`, `disk` and `stores` passed. `link` had a refusal of 1.3 s. `memory` refused for `stores` with 25.5 s of work |
+| `link` beside `memory`, on 88b422f1 | Both refused for `stores` with under 20 s of work, and `memory` delayed a scan by 2.25 s |
+| `second_pass_misses_the_deadline` | 45.1 and 45.35 s against 45. Alone it took 42.9 s |
+| `campaign`, seeds 20, 21 and 28, one at a time beside a full CI | 20 and 28 broke `readable_with_one_down`, which asks for processors to spare. No fix was tried |
+
+Crowding is the likely cause. `link` and `memory` did not run alone on the later commits, so a new bug is not ruled out.

@@ -55,6 +55,9 @@ OPEN_BUGS = {
     ],
     "Accepted scans can be late": [
         Plain(
+            "test_long_runs.py::test_a_rerun_with_two_passes_keeps_the_least_deadline_that_is_accepted_on_shared_cores"
+        ),
+        Plain(
             "test_long_runs.py::test_a_fast_series_on_four_shared_cores_keeps_up_at_the_least_stride_that_is_accepted"
         ),
         Plain(
@@ -73,6 +76,7 @@ OPEN_BUGS = {
         Plain("test_sharing.py::test_a_resumed_scan_that_has_all_its_frames_runs_only_within_its_groups_share"),
     ],
     "Scans that would fit can be refused": [
+        Plain("test_long_runs.py::test_two_overloaded_clusters_on_five_cores_refuse_no_work_that_fits"),
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),
         Plain(
             "test_long_runs.py::"

@@ -14,7 +14,7 @@ import pytest
 from benchmarks.shift.__main__ import Shift, measure
 from benchmarks.shift.slow_cores import stores_on_few_cores
 from tests.known_issues.expecting import by_chance, the_bug
-from tests.known_issues.running import HERE, has
+from tests.known_issues.running import HERE, has, run
 from tests.system.scans import random_scan
 
 pytestmark = [
@@ -147,3 +147,27 @@ def test_a_fourfold_rush_onto_fourteen_nodes_on_four_cores_is_refused_quickly_an
         broken = set().union(*pool.map(rush, range(clusters)))
     with the_bug():
         assert not broken & {"quick_refusal", "earlier_scans_undelayed", "deadline_met"}
+
+
+@by_chance
+def test_a_rerun_with_two_passes_keeps_the_least_deadline_that_is_accepted_on_shared_cores(shared):
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(cores)[:5])
+    try:
+        with ThreadPoolExecutor(3) as pool:
+            list(pool.map(run, 3 * [shared / "bugs/sectors/second_pass_misses_the_deadline.py"]))
+    finally:
+        os.sched_setaffinity(0, cores)
+
+
+@by_chance
+def test_two_overloaded_clusters_on_five_cores_refuse_no_work_that_fits(tmp_path):
+    program = "-c", "import os; os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:5]); import checker.__main__"
+
+    def rush(scarce):
+        return broken_promises(tmp_path / scarce, "overload", "--scarce", scarce, program=program)
+
+    with ThreadPoolExecutor(2) as pool:
+        broken = set().union(*pool.map(rush, ["link", "memory"]))
+    with the_bug():
+        assert "fitting_work_accepted" not in broken

@@ -34,67 +34,69 @@ A followed scan's tail rose from about 1 s to between 4.0 and 6.6 s, which was n
 
 Models found these while testing from outside. Their records of requests under faults showed no lost frame and no wrong slice, and nearly all finds came from reading the code.
 **Every group of fixes that was tested had bugs of its own.** The first eight models found 45. Of the next nine, three found 20 in new parts, and six found 33 in the latest fixes.
-Those included a sound sheet that lost 60 views, a sound fly scan that lost 200 projections, and `watch` cancelling another command's scan. Most fixes of those 33 have not been tested from outside in their turn.
+Those included a sound sheet that lost 60 views, a sound fly scan that lost 200 projections, and `watch` cancelling another command's scan.
+
+Of eight more, three found 22, with two losses of acknowledged frames after a restore. The other five found 23 in the latest fixes. Two fixes were worse than their bugs, and were undone:
+rounding by the noise made scans late, and a keener judge of two senders failed sound scans.
 
 The [further entries](#further-entries) tell of those that are fixed. These are not:
 
 | Bug | State |
 |---|---|
-| A volume of a re-run loses its measured angles once the original is deleted | Fixed only for up to 16 angles a slice |
-| `rebuild` leaves out a frame if another store had answered 503 for other pixels in its place | Open if the two share no store, and no leader has seen both |
-| A ripple in the stage's speed hides an ignored trigger from the pvAccess bridge | Open if the stamps scatter too |
-| A group's resumed scans exceed its share | They keep no other group out now |
+| `rebuild` leaves out a frame if another store had answered 503 for other pixels in its place | Open if the disk with its receipt was lost too |
+| A coarse clock passes for an ignored trigger | Open at just over one tick a frame |
+| A group's resumed scans exceed its share | They wait for a place, until they have all their frames |
+| A clean restart of the pvAccess bridge, just after a scan's flats, leaves that scan in the spool | `deliver` sends it. In 0.9.0 it began without its darks |
 | A sound file that begins with a wide step from 0 is refused | Rarer now. It is the price of [finding unwritten angles](bug-angles-guessed-in-files.md) |
 | One of two heights is refused, if its frames also fit a stage that turned on | The refusal gives the flag for each reading |
-| zarr-python 2 reads zeros, and tensorstore follows no redirect | The readers cause both. Only documented |
+| zarr-python 2 reads zeros while a coordinator is down, and tensorstore follows no redirect | The readers cause both. Only documented |
 
 ## Changed checks
 
 Models that wrote none of them read the changes to the checks of a298c45c, up to f495d9ac. The first found four weaker ones, and its stricter forms have replaced them. One had hidden a real bug.
-The second named eight. Nobody has read what was done about those, or the later changes to the tests of the engine and the report.
+The second named eight. [A third](review-of-changed-checks.md) covers what was done about those, all changes up to 87cede87, and the eased checks of 0.9.0.
+By its verdict A73 to A75, A78, A79, A83 and A84 are restored, and A76, A77, A82 and A85 only partly. A80 and A81 have other demands now.
 
-| Weaker | Since then |
-|---|---|
-| `overload --scarce stores` paces its lone scans to what the stores can save | The old pace is an expected failure. Only the new one passes |
-| `slow_worker_never_backed_up` was replaced by a long run | Its refusal is an expected failure |
-| A series without darks was let wait | It is an expected failure again |
-| `two_senders_mix_one_scan` cannot pass, and its replacements declare 0.5 frames a second | A store's late report is an expected failure. No real run has an ordinary rate |
-| Two tests of attendance excused the absent node first | A stricter case was added |
-| Revoking a link needs its URL | That is an expected failure |
-| The upgrade of 0.9.0's data was not interrupted | It is now |
-| Five promises took over exceptions from other pages | `lasting_order` is whole again, and broken. `stalls_reported`, `earlier_scans_undelayed`, `others_get_in` and that on two disks **stay narrowed** |
+`overload --scarce stores` passes only with a slower pace, and the old one is an expected failure. The five promises that had been narrowed have their words back.
+[Two of them](bug-two-promises-were-narrowed.md) still do not hold in every case.
 
-It accepted the proofs that nothing can be done for an abandoned scan's room, for two old disks, or for triggers without tomoscan, and that flats need no scaling. For the second, `no_orphans` has a new exception.
-It doubts that a series' run allows 900 s to mend damage, that its audit merges folders, and that a `theta` which comes over 10 s late is now missed.
+The second accepted the proofs that nothing can be done for an abandoned scan's room, for two old disks, or for triggers without tomoscan, and that flats need no scaling. For the second, `no_orphans` has a new exception.
+It doubts that a series' run allows 900 s to mend damage, that its audit merges folders, and that a late `theta` is missed.
 
 `test_the_operator_s_word_on_a_member_holds_for_the_nodes_on_its_host` failed twice by chance. A race in `serve-without` was blamed, and a fix for that did not help and was undone.
-The marks showed that one stand-in node had been served, and had then stopped calling. The other waits for such a call. Both now keep calling, as real nodes do. Nobody else has read that change.
+The marks showed that one stand-in node had been served, and had then stopped calling. The other waits for such a call. Both now keep calling, as real nodes do.
 
 ## What is not verified
 
-- The 188 scripts last ran together on d53b558f. Since then, on various commits, Keep and Operate passed 50 of 51, Feed 34 of 36, Admit 17 of 17 and Tell 17 of 17. On 287bf511, Compute and Finish passed 66 of 67.
-- Of those four failures, `killed_pva_bridge_loses_frames` fails on two cores and passed once on 32. `restored_series_called_unreachable` expects frames to be lost, and has no reviewed replacement.
-  `eight_failed_volumes_end_a_series` reached no verdict in four of six runs, and passed in both on c0fdf17b. In one, OpenBLAS gave up for lack of memory and its worker fell silent. Failing tasks are then retried for 120 s, and the script waits 90.
-- The outside record now judges 163 of the 445 promises. It ran on c0fdf17b, before the new engine and the ledger's witnesses. The loaded upgrade from 0.9.0, with going back and finalising, passed on 287bf511, once with each ledger.
-- Some new tests were never seen to fail: several of series, joins, triggers and the engine, and those of scratch files, failed mends, restored links, a moved store and `serve-without` among five.
-- The report's latest rule for tilts was tuned on parts of the real scans, and has no test of its own.
-- The faults in [the second list](../docs/known-issues.md#faults-with-no-such-test) have no expected failure.
-- Of the eased checks, A75, A77, A82 to A84, A86 and part of A76 have not been looked at.
+The scripts last ran by section, on several commits from 715e8f1c on, and on a crowded machine.
+
+| Section | Pass | With `--control` | The others |
+|---|---|---|---|
+| Keep and Operate | 50 of 51 | 50 | `restored_series_called_unreachable` expects frames to be lost, and has a replacement |
+| Feed | 34 of 36 | 36 | `two_senders_mix_one_scan` cannot pass. `killed_pva_bridge_loses_frames` passed 12 of 17 runs on three cores |
+| Finish | 34 of 34 | 34 | |
+| Admit | 16 of 17 | 17 | `second_pass_misses_the_deadline` took 45.35 s against 45, and 42.9 s alone |
+| Fixed in earlier releases | 177 of 180 | Not run | `slow_worker_never_backed_up` is refused. So was the scan of `repair_takes_running_scans_room`. That of `deadline_reported_kept` seems to have ended just before its fault |
+
+- `overload` passed for all five resources on 88022a29. `link` and `memory` later failed twice on crowded cores, mostly by refusing work that fits.
+- Seeds 101 and 104 passed. Seed 1 broke three rules once on shared cores, and then passed alone. Seeds 20 and 28 failed on crowded cores. No cause is proven.
+- The outside record judges 173 of the 445 promises. On ba9c3b4f its only breach was a sound scan that failed as a mixture, and it has not run since that judge was changed.
+- A loaded upgrade from 0.9.0, with going back and finalising, passed once on the code of 87498720.
+- The fixes after ba9c3b4f have not been tested from outside. Several new tests of rebuilds and bridges were never seen to fail, and the fix for a rebuild without its archive has no test.
+- No test catches the undoing of 68dd7752, or of the centre review's exception for opaque parts.
+- etcd's quota, an archive on NFS, and pvAccess spools from before 0.9.0 have not been tried.
 
 ## Leads
 
 These come from reading, or were seen once. [Copies](bug-leads-on-copies-and-recovery.md), [the leader](leads-on-the-leader-and-limits.md) and [the connectors](connector-leads.md) have lists of their own.
 
-- `declare_end` hides a failed write, so a `finish` may still be forgotten with the ledger. A cancelled, archived series' report sometimes changes after a restore.
+- A cancelled, archived series' report sometimes changes after a restore. Data was called lost for 1.5 s around a bucket's outage after one.
 - After going back to 0.9.0, a re-run's recipe had other angles than its original's, with the same bytes.
-- A sweep of the tilt of a later volume finds another centre than the whole re-run.
 - Before the last changes to the engine, one full turn's right centre was overruled, and two plates lost sound views.
-- Among five members, `serve-without` may still be missed by a founder whose followers have already promised.
-- A rebuild can forget a pending `archive`. Health showed `unknown_scans` just after one.
-- With two of five ledger members on 0.9.0, four waited for the fifth. A paused one makes recovery take 10 to 18 s.
-- Over 200 scans may be admitted beside resumed ones. A series that awaits its first flat may count as overrun for good.
-- `watch --export 'out/{name}'` fails for `pin.nxs.h5`.
-- In one overloaded run, most frames timed out for 100 s after the faults had ended.
+- In one overloaded run, most frames timed out for 100 s after the faults had ended. A frame that was sent just as a rack paused got no answer for 30 s.
+- A sweep of 100,000 measured projections was unfinished after 100 s, while `time_left_s` said 0.4. With 600 stalled scans of so many angles, `rebuild` took over 150 s.
+- When 900 scans resume, lists call some stalled for 10 s. A `DELETE` during a rebuild makes it name that scan as lacking.
+- Two senders may mix one's flats with the other's projections. A slow followed scan may stall while it awaits `theta`.
 
 ## The known bugs
 
@@ -117,16 +119,16 @@ Each linked entry names its tests. A and P are rows of the lists of admitted fau
 | Keep, first | `copies/drained_rack_costs_third_copies` | fixed | [drained-rack-costs-third-copies](bug-drained-rack-costs-third-copies.md) |
 | Keep | `suspected/lost_ledger_drops_unfinished_scans` | fixed | [lost-ledger-strands-unfinished-scans](bug-lost-ledger-strands-unfinished-scans.md) |
 | Keep | `recovery/rebuild_gives_up_on_a_slow_scan` | fixed | [rebuild-invents-volumes](bug-rebuild-invents-volumes.md) |
-| Keep | `suspected/ledger_snapshot_serves_the_past` | fixed, but for two rare reverts | [snapshot-serves-the-past](bug-snapshot-serves-the-past.md) |
+| Keep | `suspected/ledger_snapshot_serves_the_past` | fixed, but for what [cannot be noticed](../docs/ledger.md#limits) | [snapshot-serves-the-past](bug-snapshot-serves-the-past.md) |
 | Keep | `copies/missing_copy_waits_for_grace` | fixed | [missing-copy-waits-for-grace](bug-missing-copy-waits-for-grace.md) |
 | Keep | `history/running_series_lacks_third_copies` | fixed | [running-series-lacks-third-copies](bug-running-series-lacks-third-copies.md) |
 | Keep | `outside/failed_mend_waits_for_next_scrub` | fixed | [second-copies-on-a-bare-mount-point](bug-second-copies-on-a-bare-mount-point.md) |
 | Keep | A5, of the kind: Missing copies wait: for another holder's grace, behind a group's small scans, on busy stores, or for the next scrub | fixed |  |
-| Keep | A10, of the kind: Missing copies wait: for another holder's grace, behind a group's small scans, on busy stores, or for the next scrub | partly fixed. Passing 90% was tried, and failed |  |
+| Keep | A10, of the kind: Missing copies wait: for another holder's grace, behind a group's small scans, on busy stores, or for the next scrub | fixed, unless the third copies would not all fit | [third-copies-stop-at-the-mark](bug-third-copies-stop-at-the-mark.md) |
 | Keep | `series/running_series_leaves_the_stores` | fixed | [running-series-leaves-the-stores](bug-running-series-leaves-the-stores.md) |
 | Keep | `outside/rotten_slices_never_recomputed` | fixed | [rotten-slices-never-recomputed](bug-rotten-slices-never-recomputed.md) |
 | Keep | `suspected/upgrade_leaves_lost_slices_lost` | fixed | [lost-slice-of-0.8-stays-lost](bug-lost-slice-of-0.8-stays-lost.md) |
-| Keep | A7, of the kind: Archiving may leave both copies on one plain disk. A folder may get new data before its format's mark | partly fixed |  |
+| Keep | A7, of the kind: Archiving may leave both copies on one plain disk. A folder may get new data before its format's mark | fixed for new archives. Those in use go on working, and may have one disk |  |
 | Keep | A11, of the kind: Archiving may leave both copies on one plain disk. A folder may get new data before its format's mark | fixed |  |
 | Compute, first | `sectors/late_frame_hides_skipped_blanks` | fixed | [late-frame-hides-skipped-blanks](bug-late-frame-hides-skipped-blanks.md) |
 | Compute, first | `suspected/damaged_scratch_gives_wrong_slices` | fixed | [damaged-scratch](bug-damaged-scratch.md) |
@@ -140,7 +142,7 @@ Each linked entry names its tests. A and P are rows of the lists of admitted fau
 | Compute, first | `unattended/stack_shifts_scan_by_noise` | fixed | [stack-trusts-empty-overlaps](bug-stack-trusts-empty-overlaps.md) |
 | Compute, first | `unattended/stack_drops_slices_above_the_top` | fixed | [stack-trusts-empty-overlaps](bug-stack-trusts-empty-overlaps.md) |
 | Compute, first | `inputs/stack_blends_unlit_rows` | fixed | [stack-blends-unlit-rows](bug-stack-blends-unlit-rows.md) |
-| Compute, first | A28, of the kind: `export --stack` swaps, shifts, darkens or drops slices | partly fixed |  |
+| Compute, first | A28, of the kind: `export --stack` swaps, shifts, darkens or drops slices | fixed, unless the details are lost in the noise of the whole overlap | [stack-goes-by-four-slices](bug-stack-goes-by-four-slices.md) |
 | Compute, first | `sectors/sweep_drops_closing_flats` | fixed | [sweep-drops-closing-flats](bug-sweep-drops-closing-flats.md) |
 | Compute, first | `viewers/restored_ledger_gives_zeros` | fixed | [restored-ledger-gives-zeros](bug-restored-ledger-gives-zeros.md) |
 | Compute | `series/volume_forgets_measured_angles` | fixed | [volumes-forget-their-frames](bug-volumes-forget-their-frames.md) |
@@ -154,13 +156,13 @@ Each linked entry names its tests. A and P are rows of the lists of admitted fau
 | Compute | `unattended/exported_series_forgets_first_projection` | fixed | [files-forget-their-series](bug-files-forget-their-series.md) |
 | Compute | `commands/simulated_file_forgets_its_windows` | fixed | [files-forget-their-series](bug-files-forget-their-series.md) |
 | Compute | `inputs/late_rings_ignore_filled_pixels` | fixed | [late-rings-ignore-filled-pixels](bug-late-rings-ignore-filled-pixels.md) |
-| Compute | A16, of the kind: A late correction is 17 times over its bound if a pixel sticks | one more cause is fixed. The bound is still an estimate |  |
+| Compute | A16, of the kind: A late correction is 17 times over its bound if a pixel sticks | one more cause is fixed. The rest was tried, and failed | [a-30th-of-the-noise](bug-a-30th-of-the-noise.md) |
 | Compute | `commands/rerun_of_one_turn_keeps_blended_centre` | fixed | [rerun-keeps-what-it-replaces](bug-rerun-keeps-what-it-replaces.md) |
 | Compute | P6, P10, of the kind: A re-run of one turn keeps the centre of both. The page sweeps another volume, or re-runs other rows, than those on show | fixed |  |
 | Compute | `sectors/measured_angles_freeze_previews` | fixed | [measured-angles-freeze-previews](bug-measured-angles-freeze-previews.md) |
 | Compute | `commands/sweep_mixes_pictures_of_other_settings` | fixed | [sweep-mixes-pictures](bug-sweep-mixes-pictures.md) |
 | Compute | A13, A14, of the kind: The centre is wrong with no doubt, as in 4 of 30 half acquisitions of parallel sheets, or is not the better one that its warning names | partly fixed: none of 1,480 hard scans is wrong without a doubt, but 109 are with one |  |
-| Compute | A15, A20, A26, A27, A30, A32, of the kind: Mislabelled flats, bad frames, a tilt or guessed angles give wrong slices, some with no warning | partly fixed. Faint samples in flats and shuffled faint frames were tried, and failed. A26 was not reached |  |
+| Compute | A15, A20, A26, A27, A30, A32, of the kind: Mislabelled flats, bad frames, a tilt or guessed angles give wrong slices, some with no warning | partly fixed. Faint samples in flats, shuffled faint frames, A26 and a first angle were tried, and failed | [range-stretches-over-a-stopped-scan](bug-range-stretches-over-a-stopped-scan.md) |
 | Compute | `inputs/four_axes_only_in_plain_dxchange` | fixed | [four-axes-only-in-plain-dxchange](bug-four-axes-only-in-plain-dxchange.md) |
 | Compute | `inputs/series_with_both_end_points_refused` | fixed | [series-with-both-end-points-refused](bug-series-with-both-end-points-refused.md) |
 | Compute | `inputs/picked_height_is_called_helical` | fixed | [picked-height-is-called-helical](bug-picked-height-is-called-helical.md) |
@@ -181,7 +183,7 @@ Each linked entry names its tests. A and P are rows of the lists of admitted fau
 | Feed, first | `unattended/watch_skips_scans_by_their_names` | fixed | [watch-skips-scans](bug-watch-skips-scans.md) |
 | Feed, first | `unattended/watch_skips_unreadable_folders` | fixed | [watch-skips-scans](bug-watch-skips-scans.md) |
 | Feed, first | `detectors/pva_frames_out_of_order` | fixed | [pva-frames-out-of-order](bug-pva-frames-out-of-order.md) |
-| Feed, first | `detectors/pva_ignored_trigger_shifts_angles` | fixed, unless the stamps are very uneven. Without tomoscan the doubt is listed | [pva-ignored-trigger](bug-pva-ignored-trigger.md) |
+| Feed, first | `detectors/pva_ignored_trigger_shifts_angles` | fixed. Among very uneven stamps only a doubt is listed, and now and then none | [pva-ignored-trigger](bug-pva-ignored-trigger.md), [ignored-trigger-with-no-doubt](bug-ignored-trigger-with-no-doubt.md) |
 | Feed, first | `detectors/dectris_flats_of_a_missed_scan` | fixed | [dectris-break-overtakes-messages](bug-dectris-break-overtakes-messages.md) |
 | Feed, first | `detectors/pva_darks_of_a_missed_scan` | fixed | [pva-break-leaves-no-trace](bug-pva-break-leaves-no-trace.md) |
 | Feed, first | `detectors/pva_series_cut_short_called_whole` | fixed | [pva-break-leaves-no-trace](bug-pva-break-leaves-no-trace.md) |
@@ -203,7 +205,7 @@ Each linked entry names its tests. A and P are rows of the lists of admitted fau
 | Feed | `unattended/watch_resends_a_deleted_scan` | fixed | [watch-mistakes-whose-scan-it-is](bug-watch-mistakes-whose-scan-it-is.md) |
 | Feed | `unattended/watch_resends_all_after_new_flats` | fixed | [watch-mistakes-whose-scan-it-is](bug-watch-mistakes-whose-scan-it-is.md) |
 | Feed | `unattended/watch_is_late_with_a_dead_last_row` | fixed | [running-scan-taken-for-finished](bug-running-scan-taken-for-finished.md) |
-| Feed | `unattended/follow_waits_a_minute_without_theta` | fixed: it waits 10 s |  |
+| Feed | `unattended/follow_waits_a_minute_without_theta` | fixed: it waits 45 s, and does not stall |  |
 | Finish, first | `series/late_frame_deadlocks_the_workers` | fixed | [late-frame-deadlocks-the-workers](bug-late-frame-deadlocks-the-workers.md) |
 | Finish, first | `sectors/closing_flats_jam_staging` | fixed | [closing-flats-jam-staging](bug-closing-flats-jam-staging.md) |
 | Finish, first | `leader/queued_reruns_keep_cluster_leaderless` | fixed | [busy-leader-deposed](bug-busy-leader-deposed.md) |
@@ -213,7 +215,7 @@ Each linked entry names its tests. A and P are rows of the lists of admitted fau
 | Finish | `copies/left_store_stops_scan` | fixed | [left-store-stops-scan](bug-left-store-stops-scan.md) |
 | Finish | `sectors/departed_store_fails_the_scan` | fixed | [departed-store-fails-the-scan](bug-departed-store-fails-the-scan.md) |
 | Finish | `history/losing_a_vote_stalls_the_ledger` | fixed | [losing-a-vote-stalls-the-ledger](bug-losing-a-vote-stalls-the-ledger.md) |
-| Finish | A36, A37, of the kind: A busy leader loses the lead. A ledger member that loses its vote can stall the rest | the cause is fixed. The large runs were not repeated |  |
+| Finish | A36, A37, of the kind: A busy leader loses the lead. A ledger member that loses its vote can stall the rest | the cause is fixed. A rush of tiny frames still swamps stores that share their cores |  |
 | Finish | `suspected/third_rack_stops_the_fallback` | fixed | [third-rack-stops-the-fallback](bug-third-rack-stops-the-fallback.md) |
 | Finish | `sectors/forks_outgrow_the_container` | fixed | [forks-outgrow-the-container](bug-forks-outgrow-the-container.md) |
 | Finish | `sectors/spilled_scan_thrashes_in_exact_pass` | fixed | [spilled-scan-thrashes](bug-spilled-scan-thrashes.md) |
@@ -230,7 +232,7 @@ Each linked entry names its tests. A and P are rows of the lists of admitted fau
 | Finish | `series/ended_series_cannot_be_exported` | fixed | [ended-series-cannot-be-exported](bug-ended-series-cannot-be-exported.md) |
 | Finish | `unattended/ended_series_cannot_be_exported` | fixed | [ended-series-cannot-be-exported](bug-ended-series-cannot-be-exported.md) |
 | Finish | `series/one_lost_frame_stops_export_of_frames` | fixed | [ended-series-cannot-be-exported](bug-ended-series-cannot-be-exported.md) |
-| Finish | `suspected/eight_failed_volumes_end_a_series` | fixed | [eight-failures-end-a-series](bug-eight-failures-end-a-series.md) |
+| Finish | `suspected/eight_failed_volumes_end_a_series` | fixed | [eight-failures-end-a-series](bug-eight-failures-end-a-series.md), [crashed-worker-delays-a-verdict](bug-crashed-worker-delays-a-verdict.md) |
 | Finish | `suspected/volume_lacking_a_frame_cannot_be_made` | fixed | [volume-lacking-a-frame](bug-volume-lacking-a-frame.md) |
 | Finish | `series/rerun_of_short_series_refused` | fixed | [reruns-of-series-refused](bug-reruns-of-series-refused.md) |
 | Finish | `series/sweep_of_series_rerun_fails` | fixed | [reruns-of-series-refused](bug-reruns-of-series-refused.md) |
@@ -285,20 +287,20 @@ Each linked entry names its tests. A and P are rows of the lists of admitted fau
 | Admit | `admission/overlapping_windows_are_late` | fixed | [series-forecast-as-even-load](bug-series-forecast-as-even-load.md) |
 | Admit | `admission/series_with_flats_last_is_late` | fixed | [series-forecast-as-even-load](bug-series-forecast-as-even-load.md) |
 | Admit | `admission/phase_sweep_misses_deadline` | fixed | [margins-miscounted](bug-margins-miscounted.md) |
-| Admit | A55, of the kind: Series and sweeps are forecast wrongly | open. It did not show in five runs |  |
+| Admit | A55, of the kind: Series and sweeps are forecast wrongly | open, and not attempted. It did not show in five runs |  |
 | Admit | `outside/series_rerun_ignores_slow_archive` | fixed | [slow-archive-counts-as-quick](bug-slow-archive-counts-as-quick.md) |
 | Admit | `outside/slowest_archive_counts_as_instant` | fixed | [slow-archive-counts-as-quick](bug-slow-archive-counts-as-quick.md) |
 | Admit | `admission/rerun_of_stalled_series_blocks_scans` | fixed | [stopped-series-keeps-others-out](bug-stopped-series-keeps-others-out.md) |
 | Admit | `admission/unfinished_series_blocks_other_groups` | fixed | [stopped-series-keeps-others-out](bug-stopped-series-keeps-others-out.md) |
 | Admit | `admission/takeover_restarts_a_series` | fixed | [takeover-restarts-a-series](bug-takeover-restarts-a-series.md) |
-| Admit | `admission/series_backlog_is_backed_up` | fixed on four cores, but not on two busy ones | [series-backlog-is-backed-up](bug-series-backlog-is-backed-up.md) |
-| Admit | A52, A54, A56, A57, A58, of the kind: Stores that are short of CPU or disk make scans late, and promised times are missed under load | A52 and A57 are partly fixed. A56 still shows. A54 and A58 were not reached |  |
+| Admit | `admission/series_backlog_is_backed_up` | fixed | [series-backlog-is-backed-up](bug-series-backlog-is-backed-up.md) |
+| Admit | A52, A54, A56, A57, A58, of the kind: Stores that are short of CPU or disk make scans late, and promised times are missed under load | A57's readers are fixed, and A52 and A56 partly. Their rest and A54 were tried, and failed. A58 was not attempted | [refusals-wait-behind-readers](bug-refusals-wait-behind-readers.md) |
 | Admit | `overload/slow_worker_never_backed_up` | fixed | [forecasts-left-open](bug-forecasts-left-open.md) |
-| Admit | A53, of the kind: The long day has never passed | open: it now breaks only `level_usage` |  |
+| Admit | A53, of the kind: The long day has never passed | open: its last run kept the limits on memory, but not those on open files or, on shared cores, on time |  |
 | Tell, first | `viewers/old_token_outlives_change_of_secret` | fixed | [old-token-outlives-change-of-secret](bug-old-token-outlives-change-of-secret.md) |
 | Tell, first | P1, of the kind: The page's link to one volume opens the whole series | fixed |  |
 | Tell | `viewers/link_answers_after_410` | fixed | [link-answers-after-410](bug-link-answers-after-410.md) |
-| Tell | A47, A49, of the kind: A link answers after its scan's 410. The operator's links cannot be revoked, and the manual sends that token to the stores | fixed, if the URL is known |  |
+| Tell | A47, A49, of the kind: A link answers after its scan's 410. The operator's links cannot be revoked, and the manual sends that token to the stores | fixed |  |
 | Tell | `viewers/convoy_mixes_up_its_answers` | fixed | [convoy-mixes-answers](bug-convoy-mixes-answers.md) |
 | Tell | `series/archived_event_comes_too_early` | fixed | [series-tells-false-figures](bug-series-tells-false-figures.md) |
 | Tell | `history/archived_event_of_series_is_early` | fixed | [series-tells-false-figures](bug-series-tells-false-figures.md) |
@@ -316,7 +318,7 @@ Each linked entry names its tests. A and P are rows of the lists of admitted fau
 | Tell | `commands/volume_commands_give_no_reason` | fixed | [client-mishandles-volumes](bug-client-mishandles-volumes.md) |
 | Tell | A31, A34, A63, of the kind: Errors, logs, recipes and advice mislead | A34 and A63's slow disk are fixed, and A31 partly |  |
 | Tell | `commands/openapi_lacks_parts_of_interface` | fixed | [openapi-lacks-parts-of-interface](bug-openapi-lacks-parts-of-interface.md) |
-| Tell | A65 to A71, of the kind: The documents are untrue, or disagree | the pages agree, but A71 is not fixed, and some faults have no test |  |
+| Tell | A65 to A71, of the kind: The documents are untrue, or disagree | the pages agree. A fix of A71 made scans late, and was undone |  |
 
 ## Further entries
 
@@ -326,7 +328,9 @@ These tell of the rows without a script, and of the new bugs.
 - [accept-loss-lies-in-wait](bug-accept-loss-lies-in-wait.md): A running SQLite ledger ignored `accept-loss`.
 - [addresses-of-volumes](bug-addresses-of-volumes.md): The page misread addresses of volumes.
 - [angles-guessed-in-files](bug-angles-guessed-in-files.md): Some files' angles and axes were still guessed.
+- [angles-outside-a-workers-budget](bug-angles-outside-a-workers-budget.md): Scans with very many angles took a worker far beyond its memory.
 - [archive-on-one-disk](bug-archive-on-one-disk.md): The stores gave up their copies for an archive on one disk.
+- [archived-scan-gets-a-false-tail](bug-archived-scan-gets-a-false-tail.md): A scan that was found in the archive got a false tail.
 - [archived-series-stays-on-stores](bug-archived-series-stays-on-stores.md): An archived series left a segment on the stores.
 - [audits-repeat-while-a-rack-is-full](bug-audits-repeat-while-a-rack-is-full.md): Audits repeated while a rack was full.
 - [blob-before-its-stamp](bug-blob-before-its-stamp.md): A store could take a blob before its folder had that format's stamp.
@@ -336,8 +340,10 @@ These tell of the rows without a script, and of the new bugs.
 - [clock-step-stops-archiving](bug-clock-step-stops-archiving.md): A step of the leader's clock stopped archiving by age.
 - [copies-wait-for-other-work](bug-copies-wait-for-other-work.md): Missing copies waited for other work, with no bound.
 - [declaration-counted-on-every-store](bug-declaration-counted-on-every-store.md): One copy of a declaration could count as several.
+- [declaration-revives-a-deleted-scan](bug-declaration-revives-a-deleted-scan.md): A restored leader's own declaration brought a deleted scan back.
 - [dectris-closing-flats-go-astray](bug-dectris-closing-flats-go-astray.md): A Dectris scan's closing flats went to the next scan.
 - [dectris-flats-is-none](bug-dectris-flats-is-none.md): The Dectris bridge logged "--flats is None".
+- [dectris-short-retake-is-mixed](bug-dectris-short-retake-is-mixed.md): A short retake of Dectris flats was mixed with the old ones.
 - [deleted-archived-scan-stays-on-an-old-disk](bug-deleted-archived-scan-stays-on-an-old-disk.md): A scan that was archived and deleted stayed on an old disk.
 - [deleted-scan-stays-on-two-old-disks](bug-deleted-scan-stays-on-two-old-disks.md): A deleted scan stays on two old disks.
 - [deliver-lends-across-groups](bug-deliver-lends-across-groups.md): `bridge deliver` lent one group's flats to another's scans.
@@ -352,6 +358,7 @@ These tell of the rows without a script, and of the new bugs.
 - [follower-cannot-rejoin](bug-follower-cannot-rejoin.md): A follower could not carry on with its own scan.
 - [follower-of-fast-series-starves-others](bug-follower-of-fast-series-starves-others.md): A re-run that followed a fast series starved another scan.
 - [fresh-file-called-changed](bug-fresh-file-called-changed.md): A fresh file was said to have changed.
+- [gappy-series-cannot-be-rerun](bug-gappy-series-cannot-be-rerun.md): A series with gaps in many segments could not be re-run.
 - [idle-store-hides-slow-disk](bug-idle-store-hides-slow-disk.md): Health did not name an idle store's slow disk.
 - [ignored-trigger-among-uneven-stamps](bug-ignored-trigger-among-uneven-stamps.md): Uneven stamps hid an ignored trigger, and slow ones passed for one.
 - [ignored-trigger-excused-by-rounded-stamps](bug-ignored-trigger-excused-by-rounded-stamps.md): Rounded stamps excused an ignored trigger.
@@ -365,34 +372,46 @@ These tell of the rows without a script, and of the new bugs.
 - [live-view-fills-the-spool](bug-live-view-fills-the-spool.md): Live view could fill the spool's disk.
 - [loss-stops-rerun-of-series](bug-loss-stops-rerun-of-series.md): A loss in a series stopped all of a re-run.
 - [lost-darks-taken-as-zero](bug-lost-darks-taken-as-zero.md): A scan that had lost its darks got a dark level of zero.
+- [lost-ledger-reorders-running-scans](bug-lost-ledger-reorders-running-scans.md): A lost ledger gave a running scan's publications another order.
 - [lost-manifest-advises-a-rerun](bug-lost-manifest-advises-a-rerun.md): A scan without a manifest advised a re-run that is refused.
 - [new-rights-taken-for-a-change](bug-new-rights-taken-for-a-change.md): New rights or times were taken for new contents.
 - [old-spool-drops-previous-darks](bug-old-spool-drops-previous-darks.md): A scan in a spool of 0.7.0 got a dark level of zero.
 - [operators-links-and-token](bug-operators-links-and-token.md): The operator's links could not be ended, and its token went to the stores.
+- [overrun-for-good](bug-overrun-for-good.md): A series whose first flat came late counted as overrun for good.
+- [oversized-segment-is-never-repaired](bug-oversized-segment-is-never-repaired.md): A segment with very large records was never repaired or archived.
 - [page-hid-a-volumes-warnings](bug-page-hid-a-volumes-warnings.md): The page hid a volume's warnings.
 - [page-of-a-series-without-volumes](bug-page-of-a-series-without-volumes.md): A series without volumes could not be shown.
 - [page-swept-volume-0](bug-page-swept-volume-0.md): The page swept volume 0.
 - [paused-viewing-process](bug-paused-viewing-process.md): Viewers were sent to a store whose viewing process was paused.
+- [picking-all-projections-stops-sketches](bug-picking-all-projections-stops-sketches.md): A scan that picked all its projections had no sketches.
 - [power-cut-takes-five-seconds](bug-power-cut-takes-five-seconds.md): A power cut took a bridge's last five seconds.
 - [previews-take-the-cores](bug-previews-take-the-cores.md): A later scan's previews delayed an earlier scan.
 - [probe-divides-by-zero](bug-probe-divides-by-zero.md): A worker's probe could divide by zero.
 - [readers-hold-up-a-lone-connection](bug-readers-hold-up-a-lone-connection.md): Readers held up a sender with one connection.
+- [rebuild-cancels-a-complete-rerun](bug-rebuild-cancels-a-complete-rerun.md): `rebuild` called a complete re-run cancelled.
 - [rebuild-fails-a-following-rerun](bug-rebuild-fails-a-following-rerun.md): A rebuild failed the re-runs that followed a series.
 - [rebuild-forgets-a-finish](bug-rebuild-forgets-a-finish.md): A rebuild forgot that a series had been finished.
+- [rebuild-forgets-a-request-to-archive](bug-rebuild-forgets-a-request-to-archive.md): A rebuild forgot a pending `archive`, and health named scans that were back.
 - [rebuild-misses-details](bug-rebuild-misses-details.md): Six lesser faults of `rebuild`.
 - [rebuilt-series-not-yet-archived](bug-rebuilt-series-not-yet-archived.md): An archived series was "asked" again just after a rebuild.
 - [recorded-windows-refuse-flags](bug-recorded-windows-refuse-flags.md): A series' file refused flags that 0.9.0 took.
+- [report-blames-pins-plates-and-flats](bug-report-blames-pins-plates-and-flats.md): The report blamed sound pins, plates, flats and centres.
 - [report-misses-faint-faults](bug-report-misses-faint-faults.md): The report missed faults near the noise, and blamed sound flats.
+- [report-waits-for-a-missing-flat](bug-report-waits-for-a-missing-flat.md): A scan that lacked one flat or dark had an empty report.
+- [rerun-moves-the-manifest](bug-rerun-moves-the-manifest.md): A re-run during a backup left it without a manifest.
 - [rerun-of-a-stalled-series-never-ended](bug-rerun-of-a-stalled-series-never-ended.md): The advised re-run of a stalled series never ended.
 - [rerun-volume-recipe-changes](bug-rerun-volume-recipe-changes.md): The recipe of a re-run's volume changed with its original.
 - [restarted-bridge-reports-a-lost-scan](bug-restarted-bridge-reports-a-lost-scan.md): A restarted bridge reported a scan as lost that it had saved.
 - [restarted-leader-jumps-the-queue](bug-restarted-leader-jumps-the-queue.md): A restarted leader took the lead before a standby that was ready.
+- [restore-forgets-a-mixture](bug-restore-forgets-a-mixture.md): A restore forgot that a scan may hold two acquisitions.
 - [restore-hides-missed-events](bug-restore-hides-missed-events.md): After a restore, readers skipped events unawares.
 - [restore-revives-revoked-token](bug-restore-revives-revoked-token.md): A restore brought a revoked token back.
 - [restore-shuts-out-rejoined-stores](bug-restore-shuts-out-rejoined-stores.md): A restore shut out stores that held data.
 - [restore-undoes-finalize](bug-restore-undoes-finalize.md): A restore undid `finalize`.
+- [restored-drain-hides-stores](bug-restored-drain-hides-stores.md): A drain from the backup hid stores from `rebuild`.
 - [restored-rerun-loses-its-report](bug-restored-rerun-loses-its-report.md): A restored re-run lost its report.
 - [restored-scans-are-cleared-wrongly](bug-restored-scans-are-cleared-wrongly.md): Restored scans were leased too soon, or not at all.
+- [restoring-data-overwrites-newer-frames](bug-restoring-data-overwrites-newer-frames.md): The steps that restore a scan's data could destroy newer frames, or restore nothing.
 - [resumed-scans-keep-others-out](bug-resumed-scans-keep-others-out.md): A group's resumed scans kept every other group out.
 - [resumed-series-gets-a-false-tail](bug-resumed-series-gets-a-false-tail.md): A resumed series could get a false tail.
 - [rival-hides-a-frame](bug-rival-hides-a-frame.md): An unanswered rival hid an acknowledged frame from `rebuild`.
@@ -415,14 +434,17 @@ These tell of the rows without a script, and of the new bugs.
 - [takeover-forgets-overruns](bug-takeover-forgets-overruns.md): A new leader forgot which scans had overrun their forecasts.
 - [tensorstore-cannot-read-links](bug-tensorstore-cannot-read-links.md): tensorstore could not read a link.
 - [thinned-rerun-loses-its-centre](bug-thinned-rerun-loses-its-centre.md): A re-run of every 30th projection got a worse centre.
+- [tilt-sweep-of-a-later-volume](bug-tilt-sweep-of-a-later-volume.md): A tilt sweep of a later volume finds another centre than a re-run of all: no bug.
 - [time-steps-assumed-to-begin-again](bug-time-steps-assumed-to-begin-again.md): A series' time steps were assumed to begin again.
 - [timeouts-after-a-loss-of-power](bug-timeouts-after-a-loss-of-power.md): Requests timed out for a minute after a loss of power.
+- [trial-calls-joined-nodes](bug-trial-calls-joined-nodes.md): A trial called the nodes that had joined its original.
 - [two-drafts-in-one-room](bug-two-drafts-in-one-room.md): Two drafts could get the same room in a pack.
 - [unclosed-client-crashes](bug-unclosed-client-crashes.md): A script that left its client open could crash at its end.
 - [undeclared-calloc](bug-undeclared-calloc.md): A native module called functions that it had not declared.
 - [unreadable-volume-looked-sound](bug-unreadable-volume-looked-sound.md): A volume that could not be read looked sound.
 - [upgrade-mixes-two-engines](bug-upgrade-mixes-two-engines.md): An upgrade mixed two engines, failed scans, or halved their workers.
 - [volumes-of-reruns-misreport](bug-volumes-of-reruns-misreport.md): A re-run of a series said untrue things about its frames.
+- [watch-beside-other-commands](bug-watch-beside-other-commands.md): `watch` stumbled over re-runs, lenders, a running `submit` and dots in names.
 - [watch-mixes-a-paused-retake](bug-watch-mixes-a-paused-retake.md): `watch` sent a half retaken scan.
 - [watch-resends-by-spelling-and-namesakes](bug-watch-resends-by-spelling-and-namesakes.md): `watch` sent old and deleted scans again.
 - [zarr-2-reads-zeros](bug-zarr-2-reads-zeros.md): zarr-python 2 reads zeros while a link's coordinator is down.

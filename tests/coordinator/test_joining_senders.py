@@ -62,9 +62,15 @@ class Joined:
         return self.scan.header.phase == "failed"
 
 
-def test_a_refusal_just_after_the_last_gap_fails_the_scan():
+@pytest.fixture
+def owns_up():
+    """The sender says that the refused slot is another's. The known issues have these stories without that."""
+    return True
+
+
+def test_a_refusal_just_after_the_last_gap_fails_the_scan(owns_up):
     (story := Joined()).adds(20)
-    story.is_refused(9, is_anothers=True)
+    story.is_refused(9, is_anothers=owns_up)
     assert story.has_failed()
 
 
@@ -74,9 +80,9 @@ def test_so_does_a_sender_that_goes_on_through_its_refusals():
     assert story.has_failed()
 
 
-def test_a_later_sender_cannot_complete_what_a_retake_has_added_to():
+def test_a_later_sender_cannot_complete_what_a_retake_has_added_to(owns_up):
     (story := Joined()).adds(5)
-    story.is_refused(9, is_anothers=True)
+    story.is_refused(9, is_anothers=owns_up)
     story.joins()
     story.adds(15)
     assert story.has_failed()
@@ -99,22 +105,22 @@ def test_a_paused_sender_goes_on_after_a_retake_that_added_nothing():
 def test_refusals_of_the_joiners_own_frames_or_from_before_it_show_nothing():
     (story := Joined()).adds(20)
     story.is_refused(12, 13)
-    story.is_refused(0, 1, ago_s=3)
+    story.is_refused(0, 1, ago_s=3, is_anothers=True)
     assert not story.has_failed()
 
 
 @pytest.mark.parametrize("refused", ["before", "after", "never"])
-def test_a_new_leader_knows_of_the_join(refused):
+def test_a_new_leader_knows_of_the_join(refused, owns_up):
     (story := Joined()).adds(5)
     if refused == "before":
-        story.is_refused(9, is_anothers=True)
+        story.is_refused(9, is_anothers=owns_up)
     record_frames((stage := story.stage).ledger, story.scan.id, story.scan.records)
     stage.settle()
     stage.fail_over()
     story.scan = stage.farm.catalog.open[story.scan.id]
     story.adds(15)
     if refused == "after":
-        story.is_refused(9, is_anothers=True)
+        story.is_refused(9, is_anothers=owns_up)
     assert story.has_failed() == (refused != "never")
 
 
@@ -146,14 +152,14 @@ def test_senders_of_shares_that_say_so_do_not_wait():
 
 
 @pytest.mark.parametrize(("ago_s", "slices"), [(0, 0), (5, 1)])
-async def test_a_refusal_that_no_store_reports_is_found_in_the_ledger(ago_s, slices):
+async def test_a_refusal_that_no_store_reports_is_found_in_the_ledger(ago_s, slices, owns_up):
     (story := Joined()).adds(20)
     record_frames((stage := story.stage).ledger, story.scan.id, story.scan.records)
     stage.settle()
     async with next_term(stage) as term:
         term.read_clock()
         scan, at = term.farm.catalog.open[story.scan.id], term.farm.clocks.own_at(term.farm.unix_s - ago_s)
-        conflict = msgspec.msgpack.encode(Conflict(scan.id, "projections/9", at, True))
+        conflict = msgspec.msgpack.encode(Conflict(scan.id, "projections/9", at, owns_up))
         await term.ledger.transact(put={ScanKeys(scan.id).refused + "9": conflict})
         with patch.object(term, "read_clock"):
             stage.wait(2)
@@ -162,17 +168,30 @@ async def test_a_refusal_that_no_store_reports_is_found_in_the_ledger(ago_s, sli
         assert scan.final_slices == slices
 
 
-async def test_a_repeated_open_does_not_overtake_a_refusal():
+async def test_a_repeated_open_does_not_overtake_a_refusal(owns_up):
     (story := Joined()).adds(5)
     record_frames((stage := story.stage).ledger, story.scan.id, story.scan.records)
     stage.settle()
     async with next_term(stage) as term:
-        conflict = msgspec.msgpack.encode(Conflict(story.scan.id, "projections/9", {}, True))
+        conflict = msgspec.msgpack.encode(Conflict(story.scan.id, "projections/9", {}, owns_up))
         await term.ledger.transact(put={ScanKeys(story.scan.id).refused + "9": conflict})
         request = make_mocked_request("PUT", "/", match_info={"group": "g", "name": "a"})
         with patch.object(public, "read_json", return_value=story.scan.declared):
             await public.put_scan(term, request)
         assert "two acquisitions" in str(term.farm.catalog.open[story.scan.id].failures.verdict)
+
+
+def fails_after_reopening(refusals):
+    story = Joined()
+    for index in range(refusals):
+        story.is_refused(index)
+        story.joins()
+    story.adds(20)
+    return story.has_failed()
+
+
+def test_a_strays_refusal_just_before_a_resumption_fails_no_scan():
+    assert not fails_after_reopening(refusals=1)
 
 
 def test_a_lone_sender_that_resumed_may_retake_scattered_frames():

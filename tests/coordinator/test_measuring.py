@@ -418,7 +418,7 @@ def test_admission_counts_on_no_more_records_than_a_slow_ledger_has_taken(write_
     assert beamlines_accepted(stage) == at_first
 
 
-@pytest.mark.parametrize("crowd", [8, 48, 1000])
+@pytest.mark.parametrize("crowd", [8, 48, 49, 1000])
 async def test_no_crowd_gets_over_sixty_reads_a_second_from_stores_that_keep_a_scan_waiting(crowd):
     stage = Stage(workers=8, store_speed=1)
     scan = stage.accept("g/a", settings(rows=8, columns=64, angles=600, fps=30))

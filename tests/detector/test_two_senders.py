@@ -198,16 +198,21 @@ async def test_one_that_opened_it_empty_and_got_nothing_in_fails_no_scan(cluster
         assert await ending(first, scan) == ("complete", 2)
 
 
-@pytest.mark.parametrize("fps", [0.5, 100])
-def test_two_acquisitions_at_once_over_plain_http_give_no_slice(farm, fps):
+def send_two_at_once(farm, fps, they_meet):
     farm.open(scan := random_scan(angles=20, fps=fps))
     farm.ask("PUT", scan_path(scan.name), json=scan.settings)
     farm.send(scan, [slot for slot in scan.slots if slot[0] != "projections"])
-    for index in range(20):
-        for take in (index % 2, 1 - index % 2):
+    for turn in range(11 if they_meet else 20):
+        for take in (turn % 2, 1 - turn % 2):
+            index = 19 - turn if take and they_meet else turn
             pixels = (scan.frames["projections"][index] + take).tobytes()
             farm.ask("PUT", f"{scan_path(scan.name)}/projections/{index}", farm.ingest, data=pixels)
-    farm.wait(scan, "failed")
+    return scan
+
+
+@pytest.mark.parametrize("fps", [0.5, 100])
+def test_two_acquisitions_at_once_over_plain_http_give_no_slice(farm, fps):
+    farm.wait(scan := send_two_at_once(farm, fps, they_meet=False), "failed")
     assert farm.status(scan)["final_slices"] == 0
 
 

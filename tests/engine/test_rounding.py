@@ -7,7 +7,12 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import array_shapes, arrays
 from msgspec.structs import replace
 
+from benchmarks.phantoms import Phantom
+from benchmarks.sectors import PHASE, summed
+from slicefarm.engine import RunningSum
 from slicefarm.engine.rounding import rounded
+from slicefarm.engine.sectors.sector_sum import SectorSum
+from slicefarm.model.engines import for_engine
 from slicefarm.model.errors import Problem
 from tests.engine.scans import grid, half_turn, noisy_scan, outside_circle, scan_of, slices_of
 
@@ -92,3 +97,12 @@ def test_rounding_is_lost_in_the_noise_or_else_is_ten_times_finer(noise):
 def test_a_tolerance_out_of_range_is_refused(tolerance):
     with pytest.raises(Problem, match="tolerance is"):
         noisy_scan(tolerance=tolerance)
+
+
+@pytest.mark.parametrize("sample", ["rock", "pin"])
+def test_with_ordinary_noise_phase_retrieval_keeps_its_sectors_and_the_bytes_of_the_earlier_engine(sample):
+    phantom = Phantom(sample, 3, 512, np.arange(800) * 0.225, photons=20_000)
+    scan, frames = phantom.settings(**PHASE | {"paganin": 1000}), phantom.frames()
+    both = scan, for_engine("fourier-8", scan)
+    assert np.array_equal(*(summed(SectorSum, one, frames, 1).close(0).final.image for one in both))
+    assert np.array_equal(*(summed(RunningSum, one, frames, 1).slice(0) for one in both))

@@ -16,6 +16,8 @@ OPEN_BUGS = {
         *shared("detectors/two_senders_mix_one_scan"),
         Plain("test_senders.py::test_two_acquisitions_over_plain_http_that_stop_where_they_meet_give_no_slice"),
         Plain("test_senders.py::test_a_retake_over_plain_http_that_stops_at_its_first_refusal_gives_no_slice"),
+        Plain("test_senders.py::test_a_retake_that_opens_the_scan_again_after_each_refusal_is_no_resumption"),
+        Plain("test_senders.py::test_a_retake_is_noticed_although_it_does_not_own_up"),
     ],
     "A bridge's series can wait for flats or darks that were never taken": [
         Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),

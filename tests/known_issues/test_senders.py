@@ -1,7 +1,13 @@
 """Requests that one sender and two acquisitions can both make."""
 
+import pytest
+
+from tests.coordinator import test_joining_senders as stories
 from tests.coordinator.test_joining_senders import Joined
+from tests.detector.test_two_senders import send_two_at_once
 from tests.known_issues.expecting import open_bug, the_bug
+from tests.system.conftest import farm as farm
+from tests.waiting import eventually
 
 
 @open_bug
@@ -14,10 +20,33 @@ def test_a_retake_over_plain_http_that_stops_at_its_first_refusal_gives_no_slice
 
 
 @open_bug
-def test_two_acquisitions_over_plain_http_that_stop_where_they_meet_give_no_slice():
-    story = Joined(0)
-    story.stage.save(story.scan)
-    story.is_refused(14, 15)
-    has_failed = story.has_failed()
+@pytest.mark.parametrize("fps", [0.5, 100])
+def test_two_acquisitions_over_plain_http_that_stop_where_they_meet_give_no_slice(farm, fps):
+    scan = send_two_at_once(farm, fps, they_meet=True)
+    eventually(lambda: farm.status(scan)["state"] in ("failed", "complete"))
+    with the_bug():
+        assert farm.status(scan)["final_slices"] == 0
+
+
+@open_bug
+def test_a_retake_that_opens_the_scan_again_after_each_refusal_is_no_resumption():
+    has_failed = stories.fails_after_reopening(refusals=10)
     with the_bug():
         assert has_failed
+
+
+@open_bug
+@pytest.mark.parametrize(
+    ("story", "given"),
+    [
+        (stories.test_a_later_sender_cannot_complete_what_a_retake_has_added_to, []),
+        (stories.test_a_new_leader_knows_of_the_join, ["before"]),
+        (stories.test_a_new_leader_knows_of_the_join, ["after"]),
+        (stories.test_a_refusal_that_no_store_reports_is_found_in_the_ledger, [0, 0]),
+        (stories.test_a_repeated_open_does_not_overtake_a_refusal, []),
+    ],
+)
+async def test_a_retake_is_noticed_although_it_does_not_own_up(story, given):
+    with the_bug():
+        if running := story(*given, owns_up=False):
+            await running

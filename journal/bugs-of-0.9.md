@@ -37,13 +37,14 @@ Models found these while testing from outside. Their records of requests under f
 Those included a sound sheet that lost 60 views, a sound fly scan that lost 200 projections, and `watch` cancelling another command's scan.
 
 Of eight more, three found 22, with two losses of acknowledged frames after a restore. The other five found 23 in the latest fixes. Two fixes were worse than their bugs, and were undone:
-rounding by the noise made scans late, and a keener judge of two senders failed sound scans.
+rounding by the noise made scans late, and a keener judge of two senders failed sound scans. With it went the catching of a retake over plain HTTP that stops at its first 409.
 
 The [further entries](#further-entries) tell of those that are fixed. These are not:
 
 | Bug | State |
 |---|---|
 | `rebuild` leaves out a frame if another store had answered 503 for other pixels in its place | Open if the disk with its receipt was lost too |
+| Blocked views at the ends of half a turn spoil the centre | Not attempted. The search could skip them |
 | A coarse clock passes for an ignored trigger | Open at just over one tick a frame |
 | A group's resumed scans exceed its share | They wait for a place, until they have all their frames |
 | A clean restart of the pvAccess bridge, just after a scan's flats, leaves that scan in the spool | `deliver` sends it. In 0.9.0 it began without its darks |
@@ -56,6 +57,7 @@ The [further entries](#further-entries) tell of those that are fixed. These are 
 Models that wrote none of them read the changes to the checks of a298c45c, up to f495d9ac. The first found four weaker ones, and its stricter forms have replaced them. One had hidden a real bug.
 The second named eight. [A third](review-of-changed-checks.md) covers what was done about those, all changes up to 87cede87, and the eased checks of 0.9.0.
 By its verdict A73 to A75, A78, A79, A83 and A84 are restored, and A76, A77, A82 and A85 only partly. A80 and A81 have other demands now.
+A fourth read the changes up to 393ee073, and accepted the replacement of `restored_series_called_unreachable`. It found four weaker files, which now have the forms that it asked for.
 
 `overload --scarce stores` passes only with a slower pace, and the old one is an expected failure. The five promises that had been narrowed have their words back.
 [Two of them](bug-two-promises-were-narrowed.md) still do not hold in every case.
@@ -73,9 +75,11 @@ The scripts last ran by section, on several commits from 715e8f1c on, and on a c
 | Section | Pass | With `--control` | The others |
 |---|---|---|---|
 | Keep and Operate | 50 of 51 | 50 | `restored_series_called_unreachable` expects frames to be lost, and has a replacement |
+| Compute | 33 of 33 | 33 | |
 | Feed | 34 of 36 | 36 | `two_senders_mix_one_scan` cannot pass. `killed_pva_bridge_loses_frames` passed 12 of 17 runs on three cores |
 | Finish | 34 of 34 | 34 | |
 | Admit | 16 of 17 | 17 | `second_pass_misses_the_deadline` took 45.35 s against 45, and 42.9 s alone |
+| Tell | 17 of 17 | 17 | |
 | Fixed in earlier releases | 177 of 180 | Not run | `slow_worker_never_backed_up` is refused. So was the scan of `repair_takes_running_scans_room`. That of `deadline_reported_kept` seems to have ended just before its fault |
 
 - `overload` passed for all five resources on 88022a29. `link` and `memory` later failed twice on crowded cores, mostly by refusing work that fits.

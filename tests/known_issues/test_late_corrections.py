@@ -20,11 +20,13 @@ def test_a_late_centre_keeps_its_bound_if_a_wire_far_outside_the_view_flashes_pa
 
 
 @open_bug
-def test_with_phase_retrieval_rounding_stays_under_a_30th_of_the_noise():
-    phantom = Phantom("rock", 3, 512, np.arange(800) * 0.225, photons=1e6)
+@pytest.mark.parametrize("sample", ["rock", "dense grains"])
+def test_with_phase_retrieval_rounding_stays_under_a_30th_of_the_noise(sample):
+    phantom = Phantom(sample, 3, 512, np.arange(800) * 0.225, photons=1e6)
     scan, frames = phantom.settings(**PHASE | {"paganin": 1000}), phantom.frames()
     closed = summed(SectorSum, scan, frames, 1).close(0)
     final = closed.final if closed else summed(RunningSum, scan, frames, 1).final(0)
     change = final.image - summed(RunningSum, replace(scan, tolerance=0), frames, 1).slice(0)
+    assert rms(change) > 0
     with the_bug():
         assert rms(change) < rms(photon_noise(phantom, scan, 1)) / 30

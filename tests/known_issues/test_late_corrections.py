@@ -1,6 +1,7 @@
 """Late corrections and rounding can each change a slice by over a 30th of its photon noise."""
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from benchmarks.phantoms import SAMPLES, Phantom

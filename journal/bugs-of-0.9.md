@@ -82,7 +82,7 @@ The scripts last ran by section, on several commits from 715e8f1c on, and on a c
 | Tell | 17 of 17 | 17 | |
 | Fixed in earlier releases | 177 of 180 | Not run | `slow_worker_never_backed_up` is refused. So was the scan of `repair_takes_running_scans_room`. That of `deadline_reported_kept` seems to have ended just before its fault |
 
-- `overload` passed for all five resources on 88022a29. `link` and `memory` later failed twice on crowded cores, mostly by refusing work that fits.
+- `overload` passed for all five resources on 88022a29. `link` and `memory` later failed twice on crowded cores, mostly by refusing work that fits. So did the short `day`, once.
 - Seeds 101 and 104 passed. Seed 1 broke three rules once on shared cores, and then passed alone. Seeds 20 and 28 failed on crowded cores. No cause is proven.
 - The outside record judges 173 of the 445 promises. On ba9c3b4f its only breach was a sound scan that failed as a mixture, and it has not run since that judge was changed.
 - A loaded upgrade from 0.9.0, with going back and finalising, passed once on the code of 87498720.
@@ -99,6 +99,7 @@ These come from reading, or were seen once. [Copies](bug-leads-on-copies-and-rec
 - Before the last changes to the engine, one full turn's right centre was overruled, and two plates lost sound views.
 - In one overloaded run, most frames timed out for 100 s after the faults had ended. A frame that was sent just as a rack paused got no answer for 30 s.
 - A sweep of 100,000 measured projections was unfinished after 100 s, while `time_left_s` said 0.4. With 600 stalled scans of so many angles, `rebuild` took over 150 s.
+- While scans lack their manifests, `ready` may time out on their repair, and not say `Data is LOST` as the steps for restoring data expect.
 - When 900 scans resume, lists call some stalled for 10 s. A `DELETE` during a rebuild makes it name that scan as lacking.
 - Two senders may mix one's flats with the other's projections. A slow followed scan may stall while it awaits `theta`.
 

@@ -110,7 +110,7 @@ def overload(
 
     async def rush(connection: contextlib.AbstractAsyncContextManager[Client]) -> float:
         async with connection as client:
-            return await run_overload(client, known_gups, starved_stores=scarce is Scarce.stores)
+            return await run_overload(client, known_gups, scarce is Scarce.stores, scarce is Scarce.memory)
 
     with _recording(out) as history:
         if scarce is Scarce.compute:

@@ -12,6 +12,7 @@ import random
 from collections.abc import Awaitable, Callable
 
 from checker.history import Call, History, Reference
+from checker.judge.story import stories
 from checker.lab.layout import Layout
 from checker.workload.client import Client
 from checker.workload.detector import Detector
@@ -68,7 +69,19 @@ async def time_batch(history: History, send: Callable[[str], Awaitable[bool]], c
     return saving_s
 
 
-async def run_overload(client: Client, gups: float | None, starved_stores: bool = False) -> float:
+def turn_s(history: History, count: int) -> float:
+    """The mean time from one scan's end to the next, in a batch of so many.
+
+    With room for only one scan's sums, nothing else is computed while its frames come, and those take longer in a
+    larger batch. So the batches' times differ by more than their work, and a rush by that would be too light.
+    """
+    ends_s = [story.complete_s for story in stories(history) if f"/batch{count}-" in story.declared.scan]
+    return (max(ends_s) - min(ends_s)) / (count - 1)
+
+
+async def run_overload(
+    client: Client, gups: float | None, starved_stores: bool = False, short_memory: bool = False
+) -> float:
     """Returns the updates a second that the cluster can do without one of its machines."""
     rng, history = random.Random(0), client.history
     template = noisy_scan("", seed=0, shape=SHAPE if gups else FAST_SHAPE, seconds=2 if gups else FAST_SECONDS)
@@ -95,6 +108,9 @@ async def run_overload(client: Client, gups: float | None, starved_stores: bool 
             # Starved stores need about 45 s for the large batch, which leaves no room to lose one of them.
             large_s = await time_batch(history, send, BATCHES[1], must_fit=not starved_stores)
             scan_s, left = (large_s - small_s) / (BATCHES[1] - BATCHES[0]), 2 / 3
+        after_s = scan_s
+        if short_memory:
+            scan_s = min(scan_s, turn_s(history, BATCHES[1]))
         early_s = min(max(EARLY_SECONDS, starved_stores * EARLY_SCANS * scan_s / EARLY_LOAD), MOST_EARLY_SECONDS)
         slow = dataclasses.replace(template, fps=len(template.frames) / early_s)
         await offer(slow, "alone", EARLY_SCANS, every_s=0.2)
@@ -104,7 +120,7 @@ async def run_overload(client: Client, gups: float | None, starved_stores: bool 
             offer(template, "rush", round(RUSH_S * OVERLOAD / scan_s), scan_s / OVERLOAD, from_s=1),
         )
         hot_reader.cancel()
-        await offer(template, "after", round(AFTER_S * LIGHT_LOAD / scan_s) + 1, scan_s / LIGHT_LOAD)
+        await offer(template, "after", round(AFTER_S * LIGHT_LOAD / after_s) + 1, after_s / LIGHT_LOAD)
         await asyncio.gather(*(read_everything(client, scan) for scan in accepted))
     reference = await reconstruct(template, {})
     for scan in accepted:

@@ -35,6 +35,17 @@ Of 393 bands and crops of the tooth and the pin, one centre changed, from 6.3 co
 
 **Cost.** A search of those scans takes a fifth to a third longer, and reads one more block of up to 192 projections. Of 744 centres that are 4 columns off, the report names 464, where it named 474. Its false advice fell from 10 to 3.
 
+## More seeds
+
+Of about 1,700 more scans, mostly full turns, seven of sheets were far off with no doubt. The review had seen a plainly likelier centre, but kept silent: two such centres tied, or the search's own was not refuted.
+It now gives a doubt in both cases. That also doubts 2 of 672 right centres. A bolder match had overruled one laminate's right centre although it fitted worse, and the scan was refused. It must now fit about as well.
+None of 6,000 random plates lost a view to the rule on jumps, so that lead did not repeat.
+
+Those figures may include a few artefacts: the search's threads could read `WithDarks`' frames before their offset was added. That is mended, and the tests' seeds were tried again.
+Since then no scan has been found whose right centre needs the review's exception for opaque parts. Its test shows only that the review abstains.
+
+**Taking the centre that a doubt names** was tried on 1,630 scans. Of 217 such doubts, the named centre was right in 16, and the one in use in 190. For no kind of doubt was it right more often.
+
 **Still open.** Half a turn of a sample that is wider than the view has only its seam, and gets no review. A doubted centre is still used, since most are right and a sound scan must not be refused.
 
 **Tests.** `tests/engine/test_review.py`. The open cases are in `tests/known_issues/test_centres.py` and `test_science.py`.

@@ -23,4 +23,8 @@ Holding the slice back until the second write would only move the doubt to that 
 
 The script pauses the ledger 0.7 s after the last frame. On a crowded machine the scan can be complete by then, and the script calls its true tail of 0.3 s wrong. With 0.1 s it passed both times.
 
+**A wrong guess.** A later run of the script had a `tail_s` of 0.55 against a reader's 15.7 s, which was taken for a race in the leader. But its frames had taken 1.5 s to send, so the workers had nearly caught up, and its reader begins only after the pause.
+In 28 runs, three readers asked from the last frame on, and the ledger was paused after 0.1 to 1.5 s. `tail_s` was always within 0.03 s of their last slice. In 11 of them the scan ended first, and a reader who came later waited out the pause, as the script's does.
+`test_the_tail_counts_a_pause_of_the_ledger_unless_the_slices_could_be_read_before_it` has both orders, without a race. A pause in the few milliseconds between a publication and its first read would still pass unnoticed.
+
 **Tests.** `tests/coordinator/test_tails.py` and `tests/system/test_tails.py`.

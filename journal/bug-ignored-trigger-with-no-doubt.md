@@ -27,4 +27,14 @@ A first version doubted 40 of the last row's sound scans, and many step scans.
 
 **What is left.** A clock that first skips a tick later than that looks just like an ignored trigger, and the rest is set aside. The doubted frames keep their slots, since setting them aside would spoil the sound scans of the last column. With just under two or three ticks a frame, up to 2 of 18 ignored triggers were not named.
 
+Two more rules were tried for that clock, and dropped. Each figure is of 40 simulated scans of 300 frames.
+
+| A clock is coarse if | Sound, but cut short, at 1.005 ticks a frame | At 1.02 with a ripple | At exactly one tick, in wrong slots after one ignored trigger | After two |
+|---|---|---|---|---|
+| It skips among the first 64, as now | 28 | 10 | 0 | 0 |
+| It skips at any time | 0 | 0 | 40 | 40 |
+| It skips again while frames wait | 28 | 0 | 0 | 40 |
+
+A skipped tick and an ignored trigger at exactly one tick a frame give the same stamps, so no rule can place both rightly. Setting the rest aside loses no frame, and gives no wrong slice.
+
 **Tests.** The last three of `tests/bridges/test_order.py`.

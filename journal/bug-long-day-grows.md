@@ -156,3 +156,22 @@ Coordinators and ledger nodes now fix the threshold for mapping at 128 kB, befor
 The long day then ran on d480f6db, on five cores. **It failed, and the growth is not gone.** Tests shared those cores for its first 22 periods, which had 47 of its 48 refusals.
 Later medians of tails were 0.8 to 1.1 s in the periods that were looked at. All memory kept within `level_usage`, but from period 2 to 41 the leader still gained 16 MB, of which 10 by period 11, and each member 16 or 17.
 One member had 117.5 open files in the period of the restart, where 115 are allowed.
+
+## The open files, and what the growth is
+
+**The open files were no leak.** Calls to etcd pile up during an election, each on a connection of its own. One member then kept 19 for up to 45 s, and each is an open file at both ends.
+It now keeps eight. **Test.** `test_the_connections_of_a_burst_are_closed_although_calls_keep_coming`.
+
+**etcd keeps nothing by mistake.** After 2,461 scans, its keys were their headers, ids, places in lists and events, and about a hundred others.
+
+**No leak was found in the leader.** In a day of tiny scans at four times the rate, its heap in use was 33 MB, and 31 some five minutes later. Until that day filled its cores, none of the containers that were counted grew.
+Its resident memory does grow, as the standby's does, and why is not proven.
+
+The long day then ran on five cores of its own, which its bursts fill. The machine's others were busy. **It broke `level_tails`, and no other rule.**
+
+| | Result |
+|---|---|
+| Worst tails | 3.75 s in period 29 and 3.58 in period 37, where 3.41 are allowed. 11.44 during the restart, against 11.41 |
+| Median tails before the restart | 0.9 to 1.5 s |
+| A member's open files during the restart | At most 96, where 114 are allowed |
+| Memory, from period 2 to 41 | Within `level_usage`. Each member gained 15 or 16 MB, the leader 17, and the standby 10 |

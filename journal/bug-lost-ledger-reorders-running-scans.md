@@ -13,7 +13,11 @@ Saving every publication would have put a write into each scan's tail, whether a
 
 **Cost.** A page with new publications waits for one small synced write, or for the first manifest.
 
-**What is left.** At first a running scan's page got 503 while no store took the write. A model that tested the fix could then not export a stalled series from full stores.
-So the page is now given if every running store is full or read-only. Its order then depends on the ledger alone.
+**Stores that cannot write.** At first a running scan's page got 503 while no store took the write. A model that tested the fix could then not export a stalled series from full stores.
+So the page is now given if every running store is full or read-only. That left its order to the ledger alone, until a reader happened to ask again.
+Now the ledger notes what was given, and any leader saves it as soon as a store takes writes.
+
+**What is left.** The ledger may be lost before any store can write again. Nothing that survives could then have learnt the order, so the only cure is the refusal that was tried.
+It keeps `export` and `Client.volume` from failing disks, just when they are needed most. An order by rows would need no write, but could not be given until a volume is whole.
 
 **Tests.** `tests/system/test_lasting_order.py`.

@@ -20,7 +20,7 @@ The rules were tuned on those scans. Of 685 others, sound and faulty, none has o
 The search took one row's centre of mass, with a standard error of 0.36 columns, and was 1.3 off with no doubt. It now doubts one whose error exceeds a third of a column. Nothing else changed in 1,000 sparse scans in a drifting beam.
 Two of them are still 2 columns off with no doubt. Allowing for more bend of the beam caught one of the three and doubted 6 of 97 right centres, so it was dropped. The test is the last in `tests/engine/test_review.py`.
 
-Of 350 random scans with a run of partly blocked views, mostly at an end, 107 got a wrong centre with a doubt and 2 with none. Those two are the same in 0.9.0. The search does not yet skip the views that the engine leaves out for a jump.
+Of 350 random scans with a run of partly blocked views, mostly at an end, 107 got a wrong centre with a doubt and 2 with none. Those two are the same in 0.9.0. The search [now skips](bug-blocked-views-spoil-the-centre.md) the views that the engine leaves out for a jump.
 
 ## Views that are blocked by less than half
 

@@ -25,7 +25,13 @@ The ends of half a turn must mirror in their finest lasting details, which no be
 The first six rows are from `python -m experiments.checks.order --seeds 60 --first-seed 3000`, whose seeds were not tuned to. It ran before the test of tilts was added.
 
 **Failed attempts.** Looking for each frame's nearest other one named 2 more of 60 with shuffled frames. A faint sample has as few patterns as a flickering beam, so it was dropped.
-Counting 32 bins as independent blamed 9 of 15 flickering beams. One row's details fail to mirror by chance in about 1 of 90 scans, so that test needs four rows. It also blamed 5 of 393 parts of the real scans, until it ignored details that stay in their columns. That limit was set on those parts, and has no test of its own.
+Counting 32 bins as independent blamed 9 of 15 flickering beams. One row's details fail to mirror by chance in about 1 of 90 scans, so that test needs four rows. It also blamed 5 of 393 parts of the real scans, until it ignored details that stay in their columns. That limit was set on those parts.
+
+**A slight tilt.** The ends' details must now mirror 0.85 as well as they last, in place of 0.75. That names 7 of 12 wide, porous samples with half a degree, where it named 5. A limit of 0.92 named no more.
+No finding changed in 330 sound, wide scans, or in 185 crops of the pin and the tooth.
+
+**A long, thin plate** was called unmirrored by the coarsest test, although both finer ones saw it mirror. Letting those overrule it everywhere lost the finding of 1 of 35 helical scans. So they do only where some view is edge on.
+One of 60 such plates is still blamed. Both expected failures now take a seed that still fails, and the old seeds are ordinary tests.
 
 **Still open.** Shuffled frames of a faint sample, a slight tilt of a wide one, and those two sets of flats have expected failures. The size of a tilt was not worked on.
 

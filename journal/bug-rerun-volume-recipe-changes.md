@@ -5,10 +5,12 @@ frames.
 
 **Cause.** Both are worked out from the original's records, and a manifest that was away counted as gone.
 
-**Fix.** Only half. The recipe now gets 503 during an outage. After a deletion it is still wrong. Keeping the angles with the slices' records would
-take 36 MB in a segment of 4,096 thin volumes of 1,000 projections, and a transaction has 8. They need a blob for each volume, which is a new format.
-That was not built.
+**Fix.** The recipe gets 503 during an outage. For a deletion, the record of each volume's first slice keeps its skipped frames and measured angles.
+
+**Wrong guess.** The angles seemed to need a new kind of blob, since those of 4,096 thin volumes of 1,000 projections take 36 MB, and a transaction has 8.
+A first fix therefore kept only 16 angles for each slice. Now a segment of such a re-run holds fewer volumes, so that all their angles fit.
 
 **Cost.** A re-run of a series cannot be exported while its original's manifest is out of reach. Its slices can be read.
 
-**Test.** `test_a_reruns_volume_gives_no_recipe_while_the_original_is_out_of_reach`, and an expected failure in `tests/known_issues/test_series.py`.
+**Test.** `test_a_reruns_volume_gives_no_recipe_while_the_original_is_out_of_reach`, `test_it_keeps_its_recipe_when_the_original_is_deleted`
+and `test_more_measured_angles_than_one_segment_has_room_for_are_all_kept`.

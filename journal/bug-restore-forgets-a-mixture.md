@@ -4,6 +4,7 @@ Found by a model that tested restores from outside. The stalled scan then comple
 
 **Cause.** Only its header had that verdict.
 
-**Fix.** Its next audit, at the latest when it stalls, puts it into the declaration. A rebuilt or restored ledger reads it there. A ledger that is lost before that audit still forgets it.
+**Fix.** An audit puts it into the declaration, and a rebuilt or restored ledger reads it there.
+At first that audit came only when the scan stalled. Another model kept a series sending for 40 s after the verdict, and got eight mixed volumes after a rebuild. So the verdict now asks for the audit.
 
-**Test.** `test_a_stalled_mixture_still_fails_after_a_rebuild`.
+**Tests.** `test_a_stalled_mixture_still_fails_after_a_rebuild` and `test_a_mixed_series_that_is_still_sending_stays_stopped_after_a_rebuild`.

@@ -24,5 +24,6 @@ Of the wrong ones that were looked at, most have no grain in their overlap, or u
 **Cost.** Each overlap is read once more, with 14 slices on each side.
 
 **Still open.** Tiny details do not refute an offset that is over 12 slices off, since a beam whose energy changes with the row makes as large a difference. No real stack has been tried.
+Refusing differences down to 1e-4 of the variance, in place of 0.01, was tried on 120 pairs. Of the 13 that were joined 18 slices off, 8 still were, and one more true offset was refused. It was dropped.
 
 **Tests.** The last six in `tests/export/test_stacks.py`.

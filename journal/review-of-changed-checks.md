@@ -66,3 +66,22 @@ Each fix was broken or undone in a copy. Where a commit could no longer be undon
 | The review's exception for opaque parts, and the rule for tilts of 68dd7752 | **No test fails** in the files that cover them. Two tests of real scans were skipped |
 | A restored re-run keeps its report (3050a8e5) | Its test **failed only twice in three runs** |
 | A detector that slows down gives up its memory (d59f745e) | Its test **passes** on the source from before that commit |
+
+## From 84abf284 to the release, and some earlier commits
+
+Another model, which wrote none of these changes, gave these verdicts. It ran the script and the tests of the first two rows, and read the rest.
+
+| Change | Verdict |
+|---|---|
+| The script `deadline_reported_kept` is called racy | **True.** It failed in both plain runs, with a `tail_s` under 0.7 s. Its scan was complete before the pause in a copy that waited for that, and the copy still failed. With the pause after 0.05 s it passed. Its replacement was **weaker**: a pause of 4 s, and no deadline. It now has the script's 15 s against 10, and checks `missed_deadline`, which may be null. Its bounds come from the pause, and not from a reader |
+| Two acquisitions that opened an empty scan, all at once | Another demand on the same traffic, and no weaker: nothing of the second gets in. But owning up was **narrower**, at 0.5 frames a second only. At 100 it now runs as an expected failure by chance, which passed five times of five |
+| Waits in `test_layers`, `test_etcd_voters`, `test_restored_archive`, `test_faulty_worker` and the helper `archived` | As strict, with the same assertions. A stop or a kill after `archived` no longer meets the manifest's last copy by chance |
+| The burst of connections to etcd | As strict. It demands the new limit of eight before any can expire, and still one at the end |
+| `overload --scarce memory` | Stricter. The rush can only be heavier, and the light load has its old pace again |
+| `test_copied_files` | Stricter. It rules out every sign of a retake, and not one |
+| The readers' pace (b2a9a877) | It only adds tests. The limits of 48 readers and 60 reads a second are tested as before |
+| Other seeds for a slight tilt and a long plate | As strict. The old seeds are ordinary tests |
+| The fingerprint of `fourier-9` | That engine was not yet released. That of `fourier-8` is still pinned |
+| Simulated disks without pages | As strict as before. Those five files do not test the room that pages take |
+| `test_held_frames`, `quicker_seat`'s new argument, `winners` for `angles`, the fork server's threads, the tiny rush's three cores, and `CI` in `.ci/run` | As strict |
+| Later changes to `test_copied_files` and `test_watching`, up to 48ddb689 | Stricter. They keep every case and add some |

@@ -5,17 +5,16 @@ A run needs a hundred references or more, and for a small scan the imports take 
 
 import asyncio
 import multiprocessing
-import multiprocessing.forkserver
 import os
 import sys
 import threading
 from multiprocessing.connection import wait
 from multiprocessing.process import BaseProcess
 from pathlib import Path
-from unittest.mock import patch
 
 from slicefarm.cli import main
 
+_ONE_THREAD = "checker.workload.one_thread"
 _IMPORTED = [__name__, "slicefarm.cli.reconstruction", "slicefarm.sources.files", "typer._adapters", "numpy.ma"]
 _polling = threading.Lock()
 """A start polls all other processes. If two threads read one's status, the second takes it for 255."""
@@ -23,9 +22,7 @@ _polling = threading.Lock()
 
 async def run_slicefarm(arguments: list[str], log: Path) -> int | None:
     """Returns its exit status."""
-    (context := multiprocessing.get_context("forkserver")).set_forkserver_preload(_IMPORTED)
-    with patch.dict(os.environ, OPENBLAS_NUM_THREADS="1"):  # As the command sets it, before it imports numpy.
-        multiprocessing.forkserver.ensure_running()
+    (context := multiprocessing.get_context("forkserver")).set_forkserver_preload([_ONE_THREAD, *_IMPORTED])
     return await asyncio.to_thread(_see_through, context.Process(target=_run, args=(arguments, log)))
 
 

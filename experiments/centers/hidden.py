@@ -44,7 +44,8 @@ class WithDarks(Rods):
 
     @functools.cached_property
     def frames(self) -> dict[FrameKind, np.ndarray]:
-        rng, light = np.random.default_rng(self.columns), super().frames
+        # `super().frames` would be cached under this name, where the search's other threads could read it.
+        rng, light = np.random.default_rng(self.columns), Rods.frames.func(self)
         light["darks"] = 0 * light["flats"][:5]
         return {kind: (some + rng.normal(100, 3, some.shape)).astype(np.uint16) for kind, some in light.items()}
 

@@ -40,6 +40,8 @@ BESIDES_COORDINATORS = {
     ("store", "POST", "/bands"): {"worker"},
     ("store", "POST", "/manifests"): {"store"},
     ("store", "POST", "/remains"): {"store"},
+    ("store", "POST", "/second-receipts"): {"store"},
+    ("store", "POST", "/receipts"): set(),
     **{("store", "POST", f"/{path}"): set() for path in ("rescues", "burials", "tombstones", "revocations")},
     **{("ledger", "POST", f"/{path}"): set() for path in ("backup", "without")},
     ("store", "PUT", "/pairs/ab/slices.0.cd"): {"worker"},

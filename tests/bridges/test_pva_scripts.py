@@ -19,14 +19,12 @@ SCANS = {
     "bridges/pva_old_angles_after_live_view": (1, 1),
     "bridges/pva_proved_projections_set_aside": (2, 2),
     "bridges/pva_rest_of_scan_dropped": (2, 2),
-    "bridges/pva_restart_drops_next_projections": (0, 1),
+    "bridges/pva_restart_drops_next_projections": (1, 1),
     "bridges/pva_scan_dropped_as_live_view": (3, 3),
     "bridges/pva_slow_steps_shifted_by_live_view": (2, 2),
     "bridges/pva_unknown_label_dropped": (0, 1),
 }
-"""How many must begin, with the trigger and without it. None does if the label or the first projection is unknown.
-
-Nor does one whose darks a restart has cut off. It waits in the spool for others."""
+"""How many must begin, with the trigger and without it. None does if the label or the first projection is unknown."""
 CASES = [
     *((script, control, f"Scans begun: {SCANS[script][control]}.") for script in SCANS for control in (False, True)),
     ("open/interlaced_mode_gets_even_angles", False, "got: no scan"),

@@ -254,3 +254,53 @@ def test_closing_flats_are_compared_with_no_count_that_was_not_given():
     (detector := Detector("fpf")).assembly.chosen = {"window": 4}
     texts = [remark.text for remark in detector.take("ff pppppppp ff").assembly.remarks]
     assert "only its leading flats" in str(texts) and "--flats is" not in str(texts)
+
+
+@pytest.mark.parametrize(("order", "marked"), [("", "start"), ("dfp", "start"), ("dfp", None)])
+def test_darks_of_which_no_image_came_count_as_lost(order, marked):
+    detector = Detector(order, counts={"darks": 1, "flats": 2})
+    detector.series("d", marked, lost={0}, goniometer={})
+    scans = detector.take("ff ppp ff ppp").assembly.scans
+    assert [scan.has_lost("darks") for scan in scans] == [True, False]
+
+
+@pytest.mark.parametrize(
+    ("order", "before", "after", "are_lost"),
+    [
+        ("dfp", "f pp", "f pp", True),
+        ("", "d", "f pp", True),
+        ("dfp", "f pp", "d f pp", False),
+        ("", "f", "f pp", False),
+    ],
+)
+def test_so_do_those_that_were_due_or_waiting_when_a_series_was_missed(order, before, after, are_lost):
+    detector = Detector(order).take(before)
+    next(detector.ids)
+    detector.is_away = True
+    assert detector.take(after).assembly.scans[-1].has_lost("darks") == are_lost
+
+
+@pytest.mark.parametrize("counts", [{}, {"darks": 2, "flats": 2}])
+@pytest.mark.parametrize("lost", [0, 1, 2, 3])
+def test_and_those_that_led_a_whole_scan_in_one_series(counts, lost):
+    detector = Detector("dfp", counts=counts)
+    detector.series("ddffppp", "images", lost=range(lost))
+    assert detector.assembly.scans[-1].has_lost("darks") == (lost >= 2)
+
+
+@pytest.mark.parametrize("counts", [{}, {"darks": 2, "flats": 2}])
+@pytest.mark.parametrize(("lost", "are_lost"), [((2, 3), True), ((1, 2), False), ((5,), False)])
+def test_or_came_between_its_flats_and_its_projections(counts, lost, are_lost):
+    detector = Detector("fdp", counts=counts)
+    detector.series("ffddppp", "images", lost=lost)
+    assert detector.assembly.scans[-1].has_lost("darks") == are_lost
+    assert not detector.memory.lost_darks
+
+
+@pytest.mark.parametrize("counts", [{}, {"darks": 2, "flats": 3}])
+@pytest.mark.parametrize("short", ["fff", "pppp"])
+def test_a_series_of_another_kind_that_lacks_its_first_image_has_lost_no_darks(counts, short):
+    detector = Detector("dfp", counts=counts)
+    for letters in "fff", "pppp":
+        detector.series(letters, "images", lost=[0] * (letters == short))
+    assert not detector.assembly.scans[-1].has_lost("darks") and not detector.memory.lost_darks

@@ -159,3 +159,50 @@ def test_an_early_edit_of_the_flats_or_darks_puts_the_scan_in_doubt(timeline, na
     plan(timeline, 9)
     timeline.hear(name, new, at(12))
     assert f"{name} was changed between" in plan(timeline, 14).refusal
+
+
+@pytest.mark.parametrize(("step_deg", "is_edit"), [(3.0, False), (3.001, False), (3.1, True)])
+def test_a_restart_tells_tomoscans_rounding_from_an_edit(timeline, step_deg, is_edit):
+    plan(timeline, 11)
+    later = Timeline({}, {})
+    for name, value in (timeline.as_read() | {"RotationStep": step_deg, "StartScan": "Acquire"}).items():
+        later.hear(name, value, at(15))
+    later.hear("PSOCountsPerRotation", 36_000 / 3.001, at(15))
+    later.recall(timeline.as_read())
+    assert bool(plan(later, 20).refusal) == is_edit
+
+
+@pytest.mark.parametrize(
+    ("name", "value", "stamp_s", "is_edit"),
+    [
+        ("RotationStart", 90.0, 709.9, False),
+        ("RotationStart", 90.0, 710.5, True),
+        ("NumFlatFields", 3, 715, True),
+        ("RotationStep", 3.001, 711, False),
+        ("RotationStep", 3.1, 711, True),
+        ("RotationStep", 3.001, 720, True),
+    ],
+)
+def test_a_bridge_that_starts_during_a_scan_finds_edits_by_their_stamps(name, value, stamp_s, is_edit):
+    timeline = Timeline({}, {})
+    timeline.hear("StartScan", "Acquire", at(1), 710)
+    for each, its in (
+        {"NumAngles": 60, "RotationStep": 3.0, "PSOCountsPerRotation": 36_000 / 3.001} | {name: value}
+    ).items():
+        timeline.hear(each, its, at(1), stamp_s if each == name else 600)
+    assert (f"{name} was changed" in str(plan(timeline, 5).refusal)) == is_edit
+    timeline.hear("StartScan", "Done", at(10), 730)
+    timeline.hear("StartScan", "Acquire", at(20), 740)
+    assert not plan(timeline, 25).refusal
+
+
+@pytest.mark.parametrize("flats_s", [11, 15], ids=["after the flats", "before them"])
+def test_a_restart_keeps_an_edit_that_was_heard(timeline, flats_s):
+    plan(timeline, 9)
+    timeline.hear("RotationStart", 90.0, at(13))
+    timeline.plan_at(CAMERA_S + flats_s, flats_s, -CAMERA_S, has_angle=False)
+    later = Timeline({}, {})
+    for name, value in {"NumAngles": 60, "RotationStep": 3.0, "RotationStart": 90.0, "StartScan": "Acquire"}.items():
+        later.hear(name, value, at(16))
+    later.recall(timeline.as_read())
+    assert "RotationStart was changed" in plan(later, 20).refusal

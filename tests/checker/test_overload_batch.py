@@ -5,7 +5,8 @@ import asyncio
 import pytest
 
 from checker import overload
-from checker.history import Call, History
+from checker.history import Call, Declared, History
+from tests.checker.histories import status
 
 
 class OneAtATime(History):
@@ -48,3 +49,11 @@ def test_refused_scans_all_run_and_the_gaps_between_them_do_not_count(monkeypatc
     cluster = OneAtATime(refuses=True)
     assert cluster.time(must_fit=False) == 9 * 4
     assert sorted(name.split("-")[1] for name in cluster.saved) == list("012345678")
+
+
+def test_a_scan_s_turn_leaves_out_the_time_that_its_batch_took_to_begin():
+    history = History()
+    for name, end_s in {"batch1-0": 1, "batch3-0": 5, "batch3-1": 7, "batch3-2": 6}.items():
+        history.add(Declared(scan=f"load/{name}", rows=2, frames=[]))
+        history.add(status(end_s, "complete", scan=f"load/{name}"))
+    assert overload.turn_s(history, 3) == pytest.approx(1)

@@ -210,3 +210,17 @@ async def test_a_reader_that_cannot_reach_a_store_takes_the_other_copy(fakes):
         for _ in range(3):
             assert (await client.slice("g/s", 0)).tobytes() == IMAGE.tobytes()
     assert (len(cut.requests), other.requests) == (1, ["GET /links/a/b"] * 3)
+
+
+async def test_an_overview_asks_again_for_rows_from_before_the_slices_got_wider(fakes):
+    def listing(*sides):
+        rows = [{"row": k, "partial": True, "projections": 9, "url": f"{store.url}/{it}"} for k, it in enumerate(sides)]
+        return web.json_response({"rows": rows, "missing_rows": [2][len(sides) - 2 :], "assumed": []})
+
+    async def picture(request):
+        return web.Response(body=npy(np.ones((int(request.path[1:]),) * 2, np.float32)))
+
+    store, leader = await fakes.node(picture), await fakes.coordinator()
+    leader.script = [listing(4, 4), listing(6, 6, 6), listing(6, 6, 6)]
+    async with AsyncClient([leader.url], "t") as client:
+        assert np.array_equal((await client.overview("g/s")).image, np.ones((3, 6, 6)))

@@ -1,6 +1,10 @@
+import pytest
+
 from slicefarm.coordinator.core.upkeep.audits import Audits, Outcome
 from tests.coordinator.stage import Stage, settings
 from tests.coordinator.world import in_no_time, world_of
+
+pytestmark = pytest.mark.usefixtures("disks_without_pages")
 
 
 def test_scans_that_keep_asking_cannot_starve_an_old_one_that_lost_a_copy():

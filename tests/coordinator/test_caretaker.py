@@ -7,8 +7,11 @@ from unittest.mock import patch
 
 import pytest
 
-from slicefarm.model.errors import Problem
+from slicefarm.blobs.protocol import ARCHIVE_DESCRIPTION
+from slicefarm.model.errors import Problem, unavailable
 from tests.coordinator.world import in_no_time, world_of
+
+pytestmark = pytest.mark.usefixtures("disks_without_pages")
 
 
 async def with_archived(count, **fields):
@@ -193,3 +196,15 @@ async def test_nothing_is_lost_or_left_over_whatever_happens_to_one_store_at_a_t
         else:
             assert not world.is_on_stores(name) and not world.is_in_archive(name)
     assert not world.farm.losses.lost and not world.farm.losses.unreachable and "Traceback" not in caplog.text
+
+
+@in_no_time
+async def test_an_archived_scan_that_is_restored_on_the_stores_gets_its_description_before_they_let_go_of_it():
+    world, (name,) = await with_archived(1)
+    scan_id = world.ids[name]
+    with patch.object(world.term.history, "shuffled", side_effect=unavailable("No pass is due.")):
+        await asyncio.sleep(1)
+        world.disks.archive[scan_id] = {blob for blob in world.disks.archive[scan_id] if blob.startswith("manifest")}
+        world.disks.held["s0"][scan_id] |= world.blobs[name]
+        await world.until(lambda: not world.is_on_stores(name))
+        assert world.disks.archive[scan_id] > {*world.blobs[name], ARCHIVE_DESCRIPTION}

@@ -189,3 +189,20 @@ def test_the_frames_that_an_incomplete_rerun_left_out_have_the_originals_numbers
     monkeypatch.setattr(Scan, "flaws", Flaws(left_out=(LeftOut("projections", "no_beam", ((19, 21),)),)))
     (some,) = Scan("g/b", source.header, settings, {}, origin).recipe().left_out
     assert some.frames == [19, 30, 31]
+
+
+def test_a_lender_without_darks_does_not_cost_a_scan_its_own():
+    with pytest.raises(Problem, match="'g/beam' has no darks"):
+        plan_rerun(saved("g/a", TURN), Rerun(), lender=saved("g/beam", replace(TURN, darks=0)))
+
+
+@pytest.mark.parametrize("how", ["none", "blank", "missing"])
+@pytest.mark.parametrize("lent", [0, 2])
+def test_a_rerun_says_that_its_dark_level_is_zero_just_if_its_lender_has_no_darks(how, lent):
+    zero = "There are no darks, so the dark level is taken as zero."
+    if how == "none":
+        source = saved("g/a", replace(TURN, darks=0, notes=(zero,)))
+    else:
+        source = saved("g/a", TURN, **{how: ["darks/0", "darks/1"]})
+    settings, _ = plan_rerun(source, Rerun(), lender=saved("g/beam", replace(TURN, darks=lent)))
+    assert (settings.darks, settings.notes.count(zero)) == (lent, not lent)

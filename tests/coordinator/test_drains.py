@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
 from slicefarm.coordinator.core.farm import Farm
+from slicefarm.coordinator.history import History
 from slicefarm.coordinator.loading import Loader
 from slicefarm.coordinator.upkeep.caretaker import Caretaker
 from slicefarm.model.errors import unavailable
@@ -264,6 +265,17 @@ async def test_a_dead_store_is_let_go_once_a_forgotten_folder_is_whole_without_i
     await asyncio.sleep(10)
     assert draining.cancel() and len(stage.holders("flats")) == 2
     assert stage.farm.fleet.stores["s0"].scans_to_move == ["blobs/f0f0 (unknown to the ledger)"] * another_is_down
+
+
+@pytest.mark.parametrize("fate", ["kept", "archived", "deleted"])
+async def test_a_folder_that_was_once_forgotten_holds_up_no_drain_after_its_scan_has_left_the_stores(fate):
+    stage = await ended()
+    stage.farm.forgotten.listed({"s1": {stage.scan.id}})
+    if fate != "kept":
+        (stage.farm.upkeep.scan_archived if fate == "archived" else stage.farm.lifecycle.scan_deleted)(stage.scan)
+    stage.settle()
+    stage.term.history = History(stage.farm.catalog, MemoryLedger(stage.ledger))
+    assert bool(await stage.caretaker.drainer._unknown_on("s0")) == (fate == "kept")
 
 
 async def test_large_slices_leave_a_draining_store_although_the_disks_are_slow():

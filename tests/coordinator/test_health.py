@@ -213,6 +213,18 @@ def test_the_ledgers_margin_follows_its_voters(up, voters, can_lose):
     assert (called.roles(cluster)[1].can_lose, called.obstacle(cluster)) == (can_lose, None)
 
 
+@pytest.mark.parametrize(("voters", "slow", "can_lose"), [(3, 0, 1), (3, 1, 0), (3, 3, 0), (5, 1, 1), (5, 2, 0)])
+def test_a_ledger_member_with_a_slow_disk_is_up_but_stands_in_for_no_other(voters, slow, can_lose):
+    stage, names = Watched(), [f"l{n}" for n in range(voters)]
+    members = [LedgerNode(name=it, rack=it, port=20 + n, peer_port=30 + n, data_dir="") for n, it in enumerate(names)]
+    stage.codes()
+    stage.farm.config = cluster = replace(config(), ledgers=members)
+    stage.farm.fleet.members = cluster.membership
+    stage.farm.roll_call = called = RollCall("coordinator", ["coordinator"], names, voters, slow=names[:slow])
+    role = judge(stage.farm, "coordinator").roles[1]
+    assert (role.can_lose, role.can_lose_racks, role.down, called.obstacle(cluster)) == (can_lose, can_lose, [], None)
+
+
 @pytest.mark.parametrize(
     ("answering", "advice"),
     [

@@ -21,6 +21,7 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages.stores import SavedFrames, StoreReport
 from slicefarm.model.records import FORMAT, FORMAT_KEY, HEADERS_PREFIX, Header, Record, ScanKeys
 from slicefarm.net.server import GROUP
+from tests.coordinator import terms
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import ENGINE, HOLDERS, Stage, move_out, record_frames, settings
 
@@ -135,6 +136,16 @@ async def test_a_stalled_scan_that_is_not_in_memory_resumes_when_a_frame_arrives
         await until(lambda: term.farm.catalog.open)
         looking.cancel()
         assert [(scan.name, scan.status().saved_frames) for scan in term.farm.catalog.active()] == [("b/1", 1)]
+
+
+async def test_a_list_calls_no_scan_stalled_that_has_a_new_frame_and_waits_to_be_loaded():
+    stage, records = with_history(stalled=3), {"flats/0": Record("d", HOLDERS)}
+    resumed, resent = (stage.farm.catalog.header(name).id for name in ("a/0", "b/1"))
+    async with terms.next_term(stage) as term:
+        saved = [SavedFrames(resumed, records, {"store": 1.0}), SavedFrames(resent, records)]
+        term.farm.store_reported(StoreReport(name="s0", boot="1", free_bytes=0, saved=saved))
+        states = {name: status["state"] for name, status in (await terms.listed(term)).items()}
+    assert states == {"a/0": "acquiring", "b/1": "stalled", "c/2": "stalled"}
 
 
 def test_a_group_with_too_many_stalled_scans_is_refused_until_it_ends_one(monkeypatch):

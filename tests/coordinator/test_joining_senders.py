@@ -31,9 +31,9 @@ async def test_the_status_then_counts_the_frames_that_no_store_has_reported_yet(
 class Joined:
     """A scan that had some of its thirty projections when a sender joined it."""
 
-    def __init__(self, projections=10):
+    def __init__(self, projections=10, **declared):
         self.stage = Stage()
-        self.scan = self.stage.accept("g/a", settings(2, 16, 30))
+        self.scan = self.stage.accept("g/a", settings(2, 16, 30, **declared))
         self.stage.save(self.scan, [slot for slot in self.scan.unsaved if not slot.startswith("projections")])
         self.adds(projections)
         self.stage.wait(2)
@@ -216,3 +216,54 @@ def test_old_refusals_on_a_clock_that_nobody_can_read_show_nothing():
 
 def test_the_wait_leaves_most_of_the_deadline():
     assert hold_s(settings(fps=0.3, deadline_s=8)) == 2
+
+
+@pytest.mark.parametrize("pause_s", [0, 1.6])
+def test_a_run_of_refusals_may_come_in_batches_at_the_declared_rate(pause_s):
+    (story := Joined(16, fps=5)).is_refused(*range(8))
+    story.stage.wait(1.6)
+    story.is_refused(*range(8, 16))
+    story.stage.wait(pause_s)
+    story.adds(14)
+    assert story.has_failed()
+
+
+@pytest.mark.parametrize(("refusals", "fails"), [(9, False), (10, True)])
+def test_the_slices_wait_while_a_slow_run_of_refusals_grows(refusals, fails):
+    (story := Joined(20, fps=5)).adds(10)
+    for index in range(19, 19 - refusals, -1):
+        assert story.stage.farm.joins.holds_back(story.scan)
+        story.is_refused(index)
+        story.stage.wait(0.2)
+    assert story.has_failed() == fails
+
+
+def test_a_slow_retake_that_added_nothing_fails_no_later_resumption():
+    story = Joined(20, fps=5)
+    for index in range(20):
+        story.is_refused(index)
+        story.stage.wait(0.2)
+    story.stage.wait(1.5)
+    story.adds(10)
+    assert not story.has_failed()
+
+
+async def test_a_mixture_that_has_stalled_keeps_its_warning_under_a_new_leader():
+    (story := Joined()).is_refused(*range(10))
+    story.adds(5)
+    record_frames((stage := story.stage).ledger, story.scan.id, story.scan.records)
+    stage.wait(20)
+    stage.settle()
+    async with next_term(stage) as term:
+        status = await term.status("g/a")
+    assert status.state == "stalled" and "two acquisitions" in str(status.warnings)
+
+
+@pytest.mark.parametrize("is_mixed", [True, False])
+def test_a_rerun_of_a_cancelled_mixture_carries_a_warning(is_mixed):
+    (story := Joined()).is_refused(*range(10 * is_mixed))
+    story.adds(5)
+    story.stage.wait(2)
+    story.stage.farm.lifecycle.scan_cancelled(story.scan)
+    again = story.stage.rerun("g/again", story.scan, incomplete=True)
+    assert ("two acquisitions" in str(again.recipe().warnings)) == is_mixed

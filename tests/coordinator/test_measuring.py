@@ -1,6 +1,7 @@
 """What the leader believes of the link, the disks and the stores."""
 
 import asyncio
+import contextlib
 import time
 from types import SimpleNamespace
 
@@ -98,6 +99,18 @@ def test_the_first_seconds_of_returning_are_not_taken_for_a_slow_link(seconds):
     # Each worker's slices arrive three together, after 2.2 s each time.
     workers_return(stage, seconds, lambda tick: 0 if tick < 15 else 3_000_000 if tick < 22 else tick // 22 * 35_000_000)
     assert stage.accept("g/a", kestrel())
+
+
+@pytest.mark.parametrize("stores", [{"free_bytes": 0}, {"takes_writes": False}], ids=str)
+def test_the_link_is_not_blamed_for_stores_that_take_nothing(stores):
+    stage = Stage(workers=8, link_mb_s=80)
+
+    def bytes_at(tick):
+        stage.stores = stores if tick > 120 else {}
+        return min(tick, 120) * 1_000_000
+
+    workers_return(stage, 20, bytes_at)
+    assert stage.farm.fleet.link_bytes_per_s() == pytest.approx(80e6, rel=0.1)
 
 
 def test_the_link_is_not_blamed_for_busy_stores():
@@ -442,3 +455,34 @@ async def test_no_crowd_gets_over_sixty_reads_a_second_from_stores_that_keep_a_s
     await asyncio.gather(*(keep_reading() for _ in range(crowd)))
     assert 30 <= sum(2 < at_s <= 10 for at_s in served_s) / 8 <= 60 and max(waits_s) < 1
     assert statuses == ({503} if crowd > 48 else set()) and not stage.farm.fleet.meters.readers.pausing
+
+
+@pytest.mark.parametrize("per_s", [50, 90])
+async def test_readers_who_give_up_after_a_second_are_served_although_no_pause_slows_them(per_s):
+    """The rest of a read takes 0.3 s, as on crowded cores."""
+    stage, served = Stage(workers=8, store_speed=1), []
+    scan = stage.accept("g/a", settings(rows=8, columns=64, angles=600, fps=30))
+
+    def fall_behind():
+        stage.save(scan, list(scan.unsaved)[:2])
+        stores_work(stage, 0.1, frames=7, cpu_s=0.15, runnable_s=0.45, reads=40)
+
+    @in_turn
+    async def read(term, tick):
+        await asyncio.sleep(0.3)
+        served.append(tick)
+
+    async def try_once(tick):
+        with contextlib.suppress(Problem, TimeoutError):
+            await asyncio.wait_for(read(SimpleNamespace(farm=stage.farm), tick), 1)
+
+    for _ in range(80):
+        fall_behind()
+    async with asyncio.TaskGroup() as readers:
+        for tick in range(80):
+            fall_behind()
+            assert stage.farm.fleet.meters.readers.pause_s
+            for _ in range(per_s // 10):
+                readers.create_task(try_once(tick))
+                await asyncio.sleep(1 / per_s)
+    assert 40 < sum(tick >= 40 for tick in served) / 4 < 70

@@ -4,6 +4,8 @@ import pytest
 
 from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.engine.probe import OLDER, PREVIOUS
+from slicefarm.model.recipe import CenterSearch
+from slicefarm.model.sectors import with_found_center
 from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import ENGINE, Stage, settings
 
@@ -46,6 +48,18 @@ def test_a_wide_one_with_no_slice_yet_goes_on_in_sectors():
     stage.farm.catalog.change_header(scan, engine=PREVIOUS)
     stage.wait(2)
     assert scan.header.engine == ENGINE and scan.in_sectors and stage.rows("w0") + stage.rows("w1")
+
+
+@pytest.mark.parametrize("engine", [OLDER, PREVIOUS])
+def test_its_recipe_has_the_guess_of_its_workers_if_the_centre_came_before_the_new_engine(engine):
+    stage = upgraded()
+    stage.save(scan := stage.accept("g/old", settings(rows=16, center=None, **WIDE)))
+    stage.farm.catalog.change_header(scan, engine=engine)
+    stage.farm.lifecycle.search_ended(scan, CenterSearch(center=257, spread=0))
+    stage.farm.lifecycle.search_settled(scan)
+    assert (scan.header.engine, scan.settings.center, scan.in_sectors) == (engine, 257, False)
+    stage.wait(2)
+    assert scan.header.engine == ENGINE and scan.recipe().settings == with_found_center(scan.declared, 257)
 
 
 @pytest.mark.parametrize(("engine", "fields"), [(OLDER, {"columns": 500, "remove_rings": True}), ("fourier-5:0", WIDE)])

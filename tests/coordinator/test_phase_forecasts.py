@@ -43,3 +43,15 @@ def test_the_link_is_forecast_to_carry_only_the_rows_that_tasks_read(rows):
     outlook = Outlook(fleet, stage.config, [it.report for it in fleet.workers_in_use()], [scan], "bad_data")
     read_bytes = sum(len(whole.with_margins(share)) for share in shares) * whole.row_bytes * whole.frames
     assert outlook.demand(scan).fetching["fetching"] * fleet.meters.fetching.rate == pytest.approx(read_bytes)
+
+
+def test_a_sweep_of_very_short_lines_costs_as_much_as_one_of_64_columns():
+    def forecast_s(columns):
+        stage = Stage(workers=0)
+        stage.workers = {"w0": {"speed": Speed(1e6)}}
+        stage.wait(0.2)
+        stage.finish(source := stage.accept("g/a", settings(1, columns, 2000)))
+        sweep = Sweep(row=0, centers=tuple(columns / 2 + step / 1000 for step in range(100)))
+        return stage.farm.statuses.of(stage.rerun("g/sweep", source, sweep=sweep)).time_left_s
+
+    assert forecast_s(16) == pytest.approx(forecast_s(64), rel=0.1) == forecast_s(128) / 2

@@ -94,6 +94,10 @@ async def test_publications_wait_for_the_stores_only_while_those_have_room():
     stage.free_gb = 0
     stage.stores_report()
     await make_lasting(term, scan, 1)
+    stage.farm.catalog.draining.add(HOLDERS[0])
+    leaving = stage.farm.fleet.stores[HOLDERS[0]]
+    leaving.report = replace(leaving.report, free_bytes=10**9)
+    await make_lasting(term, scan, 1)
 
 
 def test_a_rerun_that_may_have_ended_before_a_restore_does_not_fail():

@@ -8,15 +8,20 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
+from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.core.scan_values import build_scan, compacted_values
 from slicefarm.coordinator.core.upkeep.archiving import how_far
+from slicefarm.coordinator.core.upkeep.repair import sound_copies
+from slicefarm.coordinator.core.upkeep.reviving import frames_among, receipts_to_seek, versions_among
 from slicefarm.coordinator.upkeep import rebuilder
 from slicefarm.coordinator.upkeep.adopter import Adopter, Found
+from slicefarm.coordinator.upkeep.declarer import declare
 from slicefarm.model.errors import Problem
 from slicefarm.model.labels import Label, Rebuilt
 from slicefarm.model.messages.stores import SavedFrames
 from slicefarm.model.records import Record
 from slicefarm.model.segments import Kind, inner_id
+from slicefarm.model.sidecars import receipt_of
 from tests.coordinator.stage import HOLDERS, Stage, record_frames, settings
 from tests.coordinator.terms import next_term
 from tests.coordinator.test_segments import WINDOW, acquiring, publish_open_volumes, records_of
@@ -144,3 +149,80 @@ async def test_a_manifest_that_says_nothing_new_may_be_replaced_during_a_rebuild
         term.salvage.labelled = AsyncMock(return_value=None)
         await adopter.adopt(own)
     assert restore.progress == Rebuilt(returned=1)
+
+
+async def test_a_scan_that_is_deleted_during_a_rebuild_is_not_missed(monkeypatch):
+    stage = Stage()
+    folders = [stage.accept(name, settings()).id for name in ("g/deleted", "g/unreadable")]
+    stage.settle()
+
+    async def find(_, scan_id, __):
+        if scan_id == folders[0]:
+            term.farm.lifecycle.scan_deleted(await term.scan("g/deleted"), None)
+        raise Problem(503, "unavailable", "Its folder cannot be read.")
+
+    monkeypatch.setattr(rebuilder._Rebuilder, "_find", find)
+    monkeypatch.setattr(rebuilder._Rebuilder, "_ask_all", AsyncMock(side_effect=[{}, {HOLDERS[0]: folders}]))
+    monkeypatch.setattr(rebuilder.Rejoiner, "run", AsyncMock())
+    monkeypatch.setattr(rebuilder, "share_revocations", AsyncMock())
+    async with next_term(stage) as term:
+        term.stores, term.running_tier = Mock(), Mock()
+        await rebuilder._Rebuilder(term, progress := Rebuilt()).run()
+    assert [*progress.left] == progress.lacking == folders[1:]
+
+
+@pytest.mark.parametrize("angle_deg", [None, 0.5])
+async def test_a_stalled_scans_frames_are_described_on_the_stores_until_none_of_those_can_be_of_0_9(angle_deg):
+    stage, listings = Stage(), {HOLDERS[0]: Listing(set(), set(), "")}
+    scan = stage.accept("g/a", replace(settings(), measured_angles=bool(angle_deg)))
+    term = AsyncMock(farm=stage.farm)
+    for version, index, sidecars in (6, 0, 1), (6, 0, 1), (6, 1, 2), (7, 2, 3), (7, 3, 3):
+        scan.take_new({f"projections/{index}": Record("f" * 32, HOLDERS, angle_deg=angle_deg)})
+        stage.farm.upkeep.scan_halted(scan)
+        term.stores.handshake.version = version
+        await declare(term, scan, listings)
+        assert term.stores.put_copy.await_count - 1 == len(sound_copies(listings, "winners")) == sidecars
+
+
+@pytest.mark.parametrize("version", [6, 7])
+async def test_each_leader_prepares_a_stalled_scan_anew_while_one_of_0_9_may_have_led_in_between(version):
+    scan = (stage := Stage()).accept("g/a", settings())
+    scan.take_new({"projections/0": Record("f" * 32, HOLDERS)})
+    stage.farm.upkeep.scan_halted(scan)
+    (term := AsyncMock(farm=stage.farm)).stores.handshake.version = version
+    assert stage.farm.planner.has_work(scan.name, scan.header)
+    await declare(term, scan, {HOLDERS[0]: Listing(set(), set(), "")})
+    assert not stage.farm.planner.has_work(scan.name, scan.header)
+    stage.settle()
+    async with next_term(stage) as term:
+        assert term.farm.planner.has_work(scan.name, (await term.entry(scan.name)).header) == (version == 6)
+
+
+async def test_the_angles_of_a_scan_that_never_stalls_go_to_the_stores_once_the_upgrade_is_final():
+    stage, listings = Stage(), {HOLDERS[0]: Listing(set(), set(), "")}
+    scan, term = stage.accept("g/a", replace(settings(), measured_angles=True)), AsyncMock(farm=stage.farm)
+    for index, (version, sidecars) in enumerate([(6, 0), (7, 1), (7, 1)]):
+        scan.take_new({f"projections/{index}": Record("f" * 32, HOLDERS, angle_deg=0.5)})
+        term.stores.handshake.version = version
+        await declare(term, scan, listings)
+        assert len(sound_copies(listings, "winners")) == sidecars
+
+
+@pytest.mark.parametrize(
+    ("sound", "damaged", "winners", "receipts", "chosen"),
+    [
+        ("b", "", "ab", "ab", "b"),  # It was retaken after a restore, and the first pixels were dropped.
+        ("b", "", "a", "ab", "b"),
+        ("b", "", "a", "a", None),  # The winner is lost, and a refused frame is left.
+        ("b", "", "a", "", None),
+        ("b", "a", "ab", "ab", None),
+        ("ab", "", "ab", "ab", None),
+        ("ab", "", "a", "", "a"),
+    ],
+)
+def test_a_winner_that_is_gone_gives_way_only_to_a_frame_that_was_recorded(sound, damaged, winners, receipts, chosen):
+    holders, damaged = {f"flats.0.{it}": ["s0"] for it in sound}, {f"flats.0.{it}" for it in damaged}
+    versions = versions_among(holders, damaged, None, [{"flats/0": Record(it, ())} for it in winners])
+    found = receipts_to_seek("id", versions) & {receipt_of("id", "flats/0", it, None) for it in receipts}
+    expected = ({"flats/0": Record(chosen, ("s0",))}, set()) if chosen else ({}, {"flats/0"})
+    assert frames_among("id", holders, damaged, versions, found) == expected

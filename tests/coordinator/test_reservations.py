@@ -3,8 +3,10 @@
 import pytest
 
 from slicefarm.model.errors import Problem
+from slicefarm.store.keeping.lines import PAGE_BYTES
 from tests.coordinator.stage import Stage, settings
 from tests.coordinator.terms import next_term
+from tests.coordinator.test_series_forecasts import narrow
 
 
 def with_room_for_one():
@@ -107,3 +109,29 @@ async def test_a_new_leader_keeps_the_room_of_a_stalled_scan_without_loading_it(
         stage.wait(1)
         refusal(stage)
         assert not stage.farm.catalog.in_memory(scan.id)
+
+
+@pytest.mark.parametrize("lines", [narrow(10_000, 200, 400, rows=1), settings(1, 256, 10_000)], ids=["series", "scan"])
+@pytest.mark.parametrize("pages_a_frame", [1, 1.1])
+def test_small_frames_need_room_for_a_page_each_since_they_may_come_singly(lines, pages_a_frame):
+    stage = Stage(stores=2)
+    stage.free_gb = pages_a_frame * lines.frames * PAGE_BYTES / 1e9
+    stage.stores_report()
+    if pages_a_frame > 1:
+        stage.accept("g/lines", lines)
+    else:
+        with pytest.raises(Problem, match="The stores have room for"):
+            stage.accept("g/lines", lines)
+
+
+@pytest.mark.parametrize("lines", [narrow(10_000, 200, 400, rows=1), settings(1, 256, 10_000)], ids=["series", "scan"])
+@pytest.mark.parametrize("waited_s", [0, 2], ids=["running", "stalled"])
+def test_the_pages_that_are_kept_for_small_frames_count_towards_their_group_s_share(lines, waited_s):
+    stage = Stage(stores=2, stall_after_s=1, group_share=0.5)
+    stage.free_gb = 3.5 * lines.frames * PAGE_BYTES / 1e9
+    stage.stores_report()
+    stage.accept("h/other", settings(1, 8, 2))
+    stage.accept("g/first", lines)
+    stage.wait(waited_s)
+    with pytest.raises(Problem, match="its share is"):
+        stage.accept("g/second", lines)

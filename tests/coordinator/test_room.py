@@ -18,6 +18,8 @@ from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import Stage, config, settings
 from tests.coordinator.test_upkeep import SetsOfNames, Term
 
+pytestmark = pytest.mark.usefixtures("disks_without_pages")
+
 SMALL = settings(rows=4, columns=16, angles=12)
 DISK_BYTES = 1000 * SMALL.frame_bytes
 

@@ -142,3 +142,11 @@ def test_a_timetable_adds_up_its_volumes(seed):
     shares = np.clip((times_s[:, None] - opened_s) / (ends_s - opened_s), 0, 1)
     assert table.addable(times_s) == pytest.approx(2 + shares.sum(axis=1))
     assert (table.whole(times_s) == 2 + (shares == 1).sum(axis=1)).all()
+
+
+@pytest.mark.parametrize("sent", [range(50), [k for k in range(3000) if k % 80]], ids=["no_volume", "gaps"])
+def test_a_rerun_of_a_stalled_series_says_what_it_waits_for(stage, sent):
+    _, follower = follower_of(stage, sent)
+    stage.wait(70)
+    status = stage.farm.statuses.of(follower)
+    assert status.time_left_s is None and "waits for frames of 'g/series'" in status.warnings[0]

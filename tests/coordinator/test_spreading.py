@@ -9,6 +9,8 @@ from slicefarm.model.records import Record
 from tests.coordinator.stage import config
 from tests.coordinator.world import in_no_time, world_of
 
+pytestmark = pytest.mark.usefixtures("disks_without_pages")
+
 
 @pytest.mark.parametrize(("setting", "copies"), [(2, 2), (None, 3)])
 @in_no_time

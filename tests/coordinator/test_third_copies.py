@@ -14,6 +14,8 @@ from tests.coordinator.stage import config
 from tests.coordinator.test_series_admission import series
 from tests.coordinator.world import in_no_time, world_of
 
+pytestmark = pytest.mark.usefixtures("disks_without_pages")
+
 
 def join(world, count, racks=0):
     stores = config(len(world.disks.members) + count, racks).stores[-count:]

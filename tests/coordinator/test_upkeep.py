@@ -1,9 +1,11 @@
 """Audits and the checks that ask for them, on stores that are sets of names."""
 
 import asyncio
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import MANIFEST_MISSING, pack_manifest
@@ -22,6 +24,7 @@ from slicefarm.coordinator.upkeep.caretaker import Caretaker
 from slicefarm.coordinator.upkeep.copier import Copier
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import Record, blob_name
+from slicefarm.model.versions import KNOWN
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import Stage, config, settings
 from tests.coordinator.test_auditor import SettledTerm
@@ -29,6 +32,8 @@ from tests.coordinator.test_auditor import SettledTerm
 
 class SetsOfNames(Stores):
     """They hold one scan."""
+
+    handshake = SimpleNamespace(version=KNOWN.newest)
 
     def __init__(self, cluster):
         super().__init__(None, cluster, "tier")
@@ -580,3 +585,35 @@ async def test_a_scan_that_is_deleted_during_its_audit_is_not_taken_for_one_from
     stage.disks.list_blobs = delete_and_list
     await stage.caretaker.auditor.audit("g/a")
     assert stage.scan.header.phase == "deleted" and "from a backup" not in caplog.text
+
+
+async def test_a_scan_that_is_deleted_while_it_is_archived_is_not_taken_for_one_from_a_backup(caplog):
+    stage = await ended()
+    stage.term.salvage.went_further = AsyncMock(return_value=True)
+    stage.caretaker.archiver._checked[stage.scan.id] = {*stage.scan.records}
+    stage.farm.lifecycle.scan_deleted(stage.scan)
+    await stage.caretaker.archiver.take_a_round(stage.scan)
+    assert "from a backup" not in caplog.text and not stage.disks.archive
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+async def test_a_manifest_that_was_written_while_the_tail_was_open_is_replaced(is_named):
+    (stage := Upkeep()).finish(scan := stage.scan)
+    stage.write()
+    scan.header = replace(scan.header, tail_s=None)
+    await (stage.audit() if is_named else stage.term.manifests.require_first(scan))
+    first = {blob for blob in stage.disks.blobs["s0"] | stage.disks.blobs["s1"] if blob.startswith("manifest")}
+    stage.farm.tails._close(scan, 6, 6)
+    await stage.audit()
+    assert first and blob_name("manifest/0", scan.header.manifest.digest) not in first
+    assert len(stage.holders("manifest")) == 2
+
+
+@pytest.mark.parametrize("stores", [2, 3])
+async def test_frames_that_are_copied_to_a_replaced_disk_are_described_anew(stores):
+    stage = Upkeep(stores=stores)
+    stage.save(stage.scan, ["flats/0"])
+    stage.write()
+    stage.disks.blobs["s1"].clear()
+    await stage.audit()
+    assert len(stage.holders("flats")) == len(stage.holders("winners")) == 2

@@ -8,6 +8,7 @@ import random
 import selectors
 import time
 from collections import Counter, defaultdict
+from types import SimpleNamespace
 from unittest.mock import patch
 
 from slicefarm.blobs.client import Stores
@@ -23,6 +24,7 @@ from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.moments import has_attended, unattended
 from slicefarm.model.placement import Offer, place
 from slicefarm.model.records import Record, blob_name
+from slicefarm.model.versions import KNOWN
 from slicefarm.net.loops import run_together
 from tests.coordinator.memory_ledger import MemoryLedger
 from tests.coordinator.stage import ENGINE, Stage, config, settings
@@ -37,6 +39,8 @@ def size_of(blob):
 
 
 class MemoryStores(Stores):
+    handshake = SimpleNamespace(version=KNOWN.newest)
+
     def __init__(self, cluster):
         super().__init__(None, cluster, "tier")
         self.held = defaultdict(lambda: defaultdict(set), {store: defaultdict(set) for store in self.members})

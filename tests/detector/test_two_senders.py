@@ -148,6 +148,24 @@ def test_a_series_that_is_retaken_through_its_refusals_gives_no_mixed_volume(far
     assert farm.status(series)["final_slices"] == 0
 
 
+def test_nor_does_a_rerun_that_was_following_it_but_a_later_one_is_made(farm):
+    def rerun(name):
+        assert farm.ask("PUT", f"{scan_path(series.name)}/reruns/{name.partition('/')[2]}", json={"filter": "hann"}).ok
+        return lambda: farm.get(scan_path(name)).json()
+
+    begin(farm, series := random_series(30, fps=SLOW.fps, max_projections=30))
+    assert put(farm, series, range(6)).ok
+    following = rerun(f"{series.name}-following")
+    assert farm.declare(series).status_code == 200
+    series.frames["projections"] += 1
+    assert [put(farm, series, [index]).status_code for index in range(30)] == [409] * 6 + [201] * 24
+    eventually(lambda: following()["state"] in ("failed", "complete"))
+    assert (following()["state"], following()["final_slices"]) == ("failed", 0)
+    assert "two acquisitions" in following()["warnings"][0]
+    later = rerun(f"{series.name}-later")
+    eventually(lambda: later()["state"] == "complete")
+
+
 async def test_two_live_acquisitions_that_meet_give_no_slice(cluster_file):
     async with begun(cluster_file, FRAMES[:20], SLOW) as (first, scan), AsyncClient.from_file(cluster_file) as second:
         await second.open(scan, SLOW)
@@ -174,8 +192,40 @@ async def test_a_retake_by_the_client_of_0_9_gives_no_slice(cluster_file, manner
 
 
 @pytest.mark.parametrize("fps", [0.5, 100])
-@pytest.mark.parametrize(("manner", "step"), [(one_by_one, -1), (all_at_once, 1)])
-async def test_two_acquisitions_that_opened_an_empty_scan_give_no_slice(cluster_file, manner, step, fps):
+async def test_one_that_opened_it_empty_tries_its_first_projection_alone(cluster_file, fps):
+    async def put(frame):
+        with pytest.raises(Problem) as refusal:
+            await second.put_frame(scan, *frame, read_frame(File(FRAMES), *frame))
+        assert refusal.value.code == "conflict"
+
+    settings = SETTINGS.changed({"fps": fps})
+    async with begun(cluster_file, [], settings) as (first, scan), AsyncClient.from_file(cluster_file) as second:
+        await second.open(scan, settings)
+        await all_at_once(lambda it: first.put_frame(scan, *it, read_frame(File(), *it)), FRAMES[:80])
+        await all_at_once(put, PROJECTIONS)
+        assert await held(first, scan) == File().pixels(FRAMES[:80])
+        await all_at_once(lambda it: first.put_frame(scan, *it, read_frame(File(), *it)), FRAMES[80:])
+        assert await ending(first, scan) == ("complete", 2)
+        assert await held(first, scan) == File().pixels()
+
+
+async def ending_if_its_creator_fills_anothers_gaps(cluster_file, settings):
+    async def put(frame):
+        with contextlib.suppress(Problem):
+            await first.put_frame(scan, *frame, read_frame(File(FRAMES), *frame))
+
+    async with begun(cluster_file, [], settings) as (first, scan), AsyncClient.from_file(cluster_file) as second:
+        await send(second, scan, File(), FRAMES[:80], all_at_once, settings)
+        await all_at_once(put, PROJECTIONS)
+        return await ending(first, scan)
+
+
+async def test_one_that_created_it_owns_up_if_it_fills_anothers_gaps(cluster_file):
+    assert await ending_if_its_creator_fills_anothers_gaps(cluster_file, SLOW) == ("failed", 0)
+
+
+@pytest.mark.parametrize("fps", [0.5, 100])
+async def test_two_acquisitions_that_opened_an_empty_scan_give_no_slice(cluster_file, fps):
     async def put(frame):
         with contextlib.suppress(Problem):
             await second.put_frame(scan, *frame, read_frame(File(FRAMES), *frame))
@@ -184,7 +234,7 @@ async def test_two_acquisitions_that_opened_an_empty_scan_give_no_slice(cluster_
     async with begun(cluster_file, [], settings) as (first, scan), AsyncClient.from_file(cluster_file) as second:
         await second.open(scan, settings)
         await all_at_once(lambda it: first.put_frame(scan, *it, read_frame(File(), *it)), FRAMES[:80])
-        await manner(put, PROJECTIONS[::step])
+        await one_by_one(put, PROJECTIONS[::-1])
         assert await ending(first, scan) == ("failed", 0)
 
 
@@ -196,6 +246,19 @@ async def test_one_that_opened_it_empty_and_got_nothing_in_fails_no_scan(cluster
         assert {each.code for each in await asyncio.gather(*puts, return_exceptions=True)} == {"conflict"}
         await all_at_once(lambda it: first.put_frame(scan, *it, read_frame(File(), *it)), FRAMES[80:])
         assert await ending(first, scan) == ("complete", 2)
+
+
+@pytest.mark.parametrize("manner", [all_at_once, by_its_clock])
+async def test_one_that_opened_it_empty_adds_no_projection_to_anothers_flats(cluster_file, manner):
+    async def put(frame):
+        with contextlib.suppress(Problem):
+            await second.put_frame(scan, *frame, read_frame(File(FRAMES), *frame))
+
+    async with begun(cluster_file, []) as (first, scan), AsyncClient.from_file(cluster_file) as second:
+        await second.open(scan, SETTINGS)
+        await all_at_once(lambda it: first.put_frame(scan, *it, read_frame(File(), *it)), REFERENCES)
+        await manner(put, FRAMES)
+        assert await held(first, scan) == File().pixels(REFERENCES)
 
 
 def send_two_at_once(farm, fps, they_meet):

@@ -8,7 +8,7 @@ from experiments.centers.hidden import FAMILIES
 from experiments.checks import order
 from experiments.checks.awkward import porous
 from experiments.checks.mixups import SOUND, Case
-from experiments.checks.scans import FAULTY, GOOD, random_scan
+from experiments.checks.scans import FAULTY, GOOD, TROUBLED, random_scan
 from tests.engine.test_bad_frames import scan
 from tests.engine.test_check import codes, report
 
@@ -83,3 +83,18 @@ def test_a_long_thin_plate_that_is_seen_edge_on_is_no_blocked_view(is_blocked):
     p[100:110, :160] += 3 * is_blocked
     found = report(air.but(spoil=lambda light: light * np.exp(-p)))
     assert [one.projections for one in found.findings if one.code == "blocked_views"] == [((100, 109),)] * is_blocked
+
+
+def test_details_that_stay_in_their_columns_need_not_mirror():
+    made = TROUBLED["moving stripes: round"](random_scan(4)).but(rows=4, size=1.2, off_axis=0.004, grains=0)
+    assert codes(report(made)) == []
+
+
+def test_a_slight_tilt_of_a_wide_sample_is_a_finding():
+    assert [codes(report(porous(random_scan(0), tilt_deg, 1.5))) for tilt_deg in (0, 0.5)] == [[], ["unmirrored"]]
+
+
+@pytest.mark.parametrize("seed", [4, 8])
+def test_a_thin_plate_that_is_longer_than_the_view_is_not_blamed(seed):
+    found = report(random_scan(seed).but(rows=4, size=1.8, flatness=0.02, attenuation=6, grains=0, off_axis=0.05))
+    assert set(codes(found)) <= {"leaves_view"}

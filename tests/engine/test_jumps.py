@@ -6,8 +6,10 @@ from msgspec.structs import replace
 
 from experiments.centers.periodic import Rods
 from experiments.checks import jumps
-from slicefarm.engine import RunningSum, Threads
+from experiments.checks.scans import GOOD, random_scan
+from slicefarm.engine import RunningSum, Threads, find_center, find_centers
 from slicefarm.model.engines import for_engine
+from slicefarm.model.recipe import Sweep
 from tests.engine.test_bad_frames import ANGLES, dimmed, listed, scan, spoil
 from tests.engine.test_bad_pixels import distance, result
 
@@ -91,3 +93,42 @@ def test_a_sound_scan_that_changes_quickly_loses_nothing(name):
 def test_a_thin_wide_sheet_that_turns_edge_on_did_not_come_from_nowhere(edge_on_deg):
     sheet = Rods([(10, 10, 550, 0.001)], np.arange(180.0) - edge_on_deg, columns=256, center=128.0, counts=1000)
     assert listed(result(replace(sheet.settings, center=sheet.center), sheet.frames)[1]) == []
+
+
+@pytest.mark.parametrize("columns", [slice(128), slice(-100, None)])
+@pytest.mark.parametrize("views", [range(18), range(350, 360)])
+def test_half_a_turn_that_is_partly_blocked_at_an_end_gets_its_centre(views, columns):
+    made = random_scan(2).but(rows=6, given_px=None)
+    (shade := np.ones((len(made.angles), made.columns)))[views, columns] = 0.2
+    read_band = made.but(spoil=lambda light: light * shade).read_band
+    assert find_center(made.settings, read_band).center == pytest.approx(made.center, abs=0.3)
+    assert find_center(for_engine("fourier-8", made.settings), read_band).center != pytest.approx(made.center, abs=1)
+
+
+@pytest.mark.parametrize(
+    ("kind", "seed", "blocks", "share"),
+    [
+        ("wide", 392, [np.s_[:16, :120], np.s_[-1:, :120]], 0.2),
+        ("wide, full turn", 138, [np.s_[:68, :133], np.s_[-68:, -133:]], 0.05),
+    ],
+)
+def test_a_wide_sample_keeps_the_centre_that_only_its_blocked_views_show(kind, seed, blocks, share):
+    made = GOOD[kind](random_scan(seed)).but(rows=6, given_px=None)
+    shade = np.ones((len(made.angles), made.columns))
+    for block in blocks:
+        shade[block] = share
+    search = find_center(made.settings, made.but(spoil=lambda light: light * shade).read_band)
+    assert search.center == pytest.approx(made.center, abs=0.5)
+
+
+def test_a_sweep_of_tilts_reads_all_projections_only_once():
+    made, counts = random_scan(2).but(rows=6, given_px=None), []
+    (shade := np.ones((len(made.angles), made.columns)))[:18, :128] = 0.2
+    shaded = made.but(spoil=lambda light: light * shade)
+
+    def read_band(kind, frames, rows):
+        counts.append(len(frames))
+        return shaded.read_band(kind, frames, rows)
+
+    find_centers(made.settings, read_band, Sweep(row=3, setting="tilt_deg", values=(-0.1, 0, 0.1)))
+    assert counts.count(len(made.angles)) == 1

@@ -3,10 +3,12 @@
 import numpy as np
 import pytest
 
-from experiments.centers import drifting, hidden
+from experiments.centers import drifting, hidden, periodic
 from experiments.centers.periodic import Rods, grains
 from experiments.checks.scans import TROUBLED, random_scan
 from slicefarm.engine import find_center
+from slicefarm.engine.center.review import Review
+from slicefarm.engine.flat_field import flat_field
 from slicefarm.model.engines import for_engine
 from tests.engine.test_check import codes, report
 
@@ -75,3 +77,23 @@ def test_the_report_does_not_advise_the_centre_that_the_review_has_overruled(nam
 
 def test_a_centre_that_rests_on_one_rows_vague_centre_of_mass_is_right_or_doubted():
     assert drifting.trial(41, sparse=True)[0] != "WRONG"
+
+
+@pytest.mark.parametrize(
+    ("view", "seed"), [("half acquisition", 7016), ("wide full turn", 8100), ("wide full turn", 9043)]
+)
+def test_the_centre_of_two_sheets_is_right_or_doubted(view, seed):
+    assert hidden.trial(f"sheets, {view}", seed) in ("right", "right, doubted", "wrong, doubted")
+
+
+def test_a_bolder_match_that_fits_worse_overrules_no_right_centre():
+    assert error_of(periodic.random_scan(periodic.layers, "half acquisition", 9006)) < 0.5
+
+
+@pytest.mark.parametrize(("density", "is_judged"), [(0.5, True), (1.5, False)])
+def test_half_a_turn_with_an_opaque_part_is_not_judged_by_its_harmonics(density, is_judged):
+    parts = [(4 + 12j, 70, 70, 0.008), (50, 4, 4, density)]
+    scan = hidden.WithDarks(parts, np.arange(180.0), columns=256, center=130.3, counts=40_000, rows=1)
+    field, _, _ = flat_field(scan.settings, scan.frames["darks"], scan.frames["flats"])
+    lines = field.logarithms(scan.frames["projections"])[:, 0]
+    assert bool(Review(scan.settings.angles_deg, is_full_turn=False).of(lines, 136)) == is_judged

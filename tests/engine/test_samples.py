@@ -9,12 +9,14 @@ from msgspec.structs import replace
 from scipy.ndimage import gaussian_filter
 
 from benchmarks.sectors import ORDINARY, rms, summed
+from experiments.checks.mixups import Case
 from slicefarm.blobs.pictures import reduced
 from slicefarm.engine import RunningSum, Threads, find_center, reconstruct_sweep
 from slicefarm.engine.sectors.sector_sum import SectorSum
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import ScanSettings
 from tests.engine.scans import grid, half_turn, reader, scan_of, slices_of
+from tests.engine.test_check import codes, report
 
 DATA = Path(__file__).resolve().parents[3] / "shared" / "data"
 GRIDREC_GAIN = 1.119
@@ -113,3 +115,9 @@ def test_late_corrections_of_the_tooth_are_within_a_30th_of_its_noise(tooth, row
     error = late.close(0).final.image - summed(RunningSum, replace(settings, tolerance=0), frames, row).slice(0)
     print(shares := [rms(error), rms(reduced(error, 40))] / np.sqrt(late._levels[1:, 0]))
     assert (shares < 1 / 30).all()
+
+
+def test_the_rim_of_the_cropped_pin_is_no_sign_of_a_tilt(pin):
+    settings, frames = pin
+    cropped = {kind: some[:, 48:52, 25:145] for kind, some in frames.items()}
+    assert codes(report(Case(replace(settings, rows=4, columns=120, center=60.5), cropped))) == []

@@ -415,3 +415,11 @@ def test_a_stripe_whose_pixel_sticks_late_keeps_the_bound(count, stuck, is_exact
     settings, frames = phantom.settings(remove_rings=True), frames | {"projections": projections}
     error = late_error(phantom, settings, frames)
     assert error is None if is_exact else (error < 1 / 30).all()
+
+
+@pytest.mark.parametrize("place", [2.95 - 0.008j, 1.31j])
+def test_a_late_centre_draws_no_ghost_of_a_wire_outside_the_view(monkeypatch, place):
+    monkeypatch.setitem(SAMPLES, "far wire", lambda _: [(0, 0.8, 0.8, 0, 0.5), (place, 0.01, 0.01, 0, 121)])
+    photons = 130_000 if abs(place) > 2 else 20_000
+    phantom = Phantom("far wire", 1, 512, np.arange(600) * 0.3, 3.1, photons, drift=0.01, seed=7)
+    assert late_error(phantom, phantom.settings(center_guess=255.5), phantom.frames()).max() < 1 / 30

@@ -2,6 +2,7 @@
 
 import json
 
+import msgspec
 import numpy as np
 import pyfive
 import tensorstore
@@ -43,3 +44,8 @@ def assert_holds(out, expected):
 
 def snapshot(folder):
     return {path: path.is_file() and (path.read_bytes(), path.stat().st_mtime_ns) for path in folder.rglob("*")}
+
+
+def as_in_0_9(metadata):
+    """Its JSON, without the release that wrote it."""
+    return json.dumps({name: value for name, value in msgspec.to_builtins(metadata).items() if name != "exported_by"})

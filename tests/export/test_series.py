@@ -1,5 +1,6 @@
 """A series goes from a file through the cluster to exports with the bytes of `reconstruct`."""
 
+import h5py
 import numpy as np
 import pytest
 import zarr
@@ -9,10 +10,11 @@ from slicefarm import Problem
 from slicefarm.export import export_frames, export_slices
 from slicefarm.model.scan import volume_name
 from slicefarm.sources.phantom import line_integrals, seed_pod
-from tests.export.readers import assert_holds, read_export, read_tiff
+from tests.export.readers import as_in_0_9, assert_holds, read_export, read_tiff, snapshot
 from tests.sources.scan_files import dxchange
 from tests.system.commands import succeeds
 from tests.system.scans import random_scan
+from tests.system.test_series import begin, finish, random_series, send
 
 
 @pytest.mark.parametrize("angles", [np.arange(160) * 4.5, np.arange(160) % 40 * 4.5], ids=["on and on", "each from 0"])
@@ -72,3 +74,38 @@ def test_a_file_with_uneven_steps_gives_the_same_volumes_either_way(client, clus
     export_slices(client, scan, tmp_path / "all.npy")
     assert_holds(tmp_path / "all.npy", np.load(tmp_path / "own.npy"))
     np.testing.assert_allclose(client.recipe(volume_name(scan, 3)).settings.angles_deg, angles[120:])
+
+
+@pytest.fixture
+def series(farm):
+    begin(farm, series := random_series(48))
+    send(farm, series, range(48))
+    assert finish(farm, series, 48).ok
+    farm.wait(series)
+    return series.name
+
+
+def test_numpy_integers_give_the_same_exports(client, series, tmp_path):
+    def exports(n):
+        volumes, crop = np.s_[n(1) : n(3)], np.s_[:, n(1) : n(7), :]
+        out, raw = (tmp_path / f"{n.__name__}{end}" for end in (".zarr", ".h5"))
+        slices = export_slices(client, series, out, n(16), crop=crop, bin=n(2), volumes=volumes)
+        return slices, export_frames(client, series, raw, volumes=volumes)
+
+    assert exports(int) == exports(np.int64) == exports(np.uint8)
+
+
+def test_of_the_exports_that_0_9_made_of_a_series_only_its_frames_are_refused(client, series, tmp_path):
+    def made_by_0_9(export, scan, out):
+        record = export(client, scan, out)
+        with h5py.File(out, "r+") as file:
+            file["/process/export/record"][()] = as_in_0_9(record)
+        return record.checksum
+
+    for export, scan, name in (export_slices, series, "all.h5"), (export_frames, volume_name(series, 1), "one.h5"):
+        assert made_by_0_9(export, scan, tmp_path / name) == export(client, scan, tmp_path / name).checksum
+    made_by_0_9(export_frames, series, raw := tmp_path / "raw.h5")
+    before = snapshot(tmp_path)
+    with pytest.raises(Problem, match="or earlier, which may be wrong"):
+        export_frames(client, series, raw)
+    assert snapshot(tmp_path) == before

@@ -1,11 +1,14 @@
 """Exports and files of series that are spoilt, cut short, or begin late."""
 
+import contextlib
 import json
+import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pytest
 
-from slicefarm import Problem
+from slicefarm import Client, Problem
 from slicefarm.export import export_frames, export_slices
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import volume_name
@@ -102,3 +105,78 @@ def test_recorded_windows_give_way_to_flags(farm, client, tmp_path, flags, spelt
     for file in (raw := tmp_path / "raw.h5"), (twin := tmp_path / "twin.h5"):
         export_frames(client, name, file)
     assert np.array_equal(reconstructed(raw, *flags)[0], reconstructed(twin, *flags, *spelt_out)[0])
+
+
+def test_a_finished_export_of_a_series_that_lacks_a_projection_is_known_again(farm, client, tmp_path):
+    begin(farm, series := random_series(36))
+    send(farm, series, [index for index in range(36) if index != 15])
+    assert finish(farm, series, 36).ok
+    client.wait(volume_name(series.name, 2))
+    client.cancel(series.name)
+    client.rerun(series.name, again := f"{series.name}-again", Rerun(incomplete=True))
+    for name, out in (series.name, tmp_path / "all.h5"), (volume_name(again, 1), tmp_path / "one.h5"):
+        assert export_frames(client, name, out).checksum == export_frames(client, name, out).checksum
+
+
+@pytest.mark.parametrize("late", [3, 14])
+def test_an_export_of_frames_waits_for_one_in_an_earlier_window_or_between_two(farm, client, tmp_path, late):
+    begin(farm, series := random_series(60, stride=18))
+    send(farm, series, [index for index in range(30) if index != late])
+    client.wait(volume_name(series.name, 1))
+    with ThreadPoolExecutor(1) as pool:
+        export = pool.submit(export_frames, client, series.name, tmp_path / "raw.h5", volumes=np.s_[:2])
+        assert wait([export], 1).not_done
+        send(farm, series, [late])
+        assert not export.result().incomplete
+    assert finish(farm, series, 30).ok
+
+
+def test_a_rerun_of_a_stalled_series_gives_the_frames_that_it_has(start_farm, tmp_path):
+    begin(farm := start_farm(workers=1, stall_after_s=2), series := random_series(60))
+    send(farm, series, [index for index in range(24) if index != 3])
+    farm.wait(series, "stalled")
+    with Client.from_file(farm.file) as client:
+        client.rerun(series.name, again := f"{series.name}-again", Rerun(filter="hann"))
+        assert export_frames(client, again, tmp_path / "raw.h5", volumes=np.s_[:2]).incomplete
+
+
+@pytest.mark.parametrize(("in_all_rows", "in_some"), [(True, False), (False, True), (True, True)])
+def test_the_frames_of_some_rows_of_a_series_skip_the_zeros_that_it_does(farm, client, tmp_path, in_all_rows, in_some):
+    frames = (series := random_series(300, window=100)).frames
+    if in_all_rows:  # The second run leaves a lone one in the next window.
+        frames["projections"][30:40], frames["projections"][197:201], frames["flats"][1] = 0, 0, 0
+    if in_some:
+        frames["projections"][120:124, 1:3] = 0
+    part = client.rerun(whole(farm, series, 300), f"{series.name}-part", Rerun(row_range=(1, 3))).name
+    if in_all_rows and in_some:
+        with pytest.raises(Problem, match="could not tell which"):
+            export_frames(client, part, tmp_path / "raw.h5")
+    else:
+        export_frames(client, part, raw := tmp_path / "raw.h5")
+        assert np.array_equal(reconstructed(raw)[0], client.volumes(part))
+
+
+def test_commands_say_that_their_rerun_waits_for_a_stalled_series(start_farm, tmp_path):
+    begin(farm := start_farm(workers=1, stall_after_s=2), series := random_series(60))
+    send(farm, series, [index for index in range(24) if index != 15])
+    farm.wait(series, "stalled")
+    rerun, again = ["rerun", series.name, "again"], series.name.partition("/")[0] + "/again"
+    with contextlib.ExitStack() as stack:
+        commands = []
+        for words in rerun, ["export", again, tmp_path / "r.npy", "--volumes", "0:2"]:
+            line = ["slicefarm", *words, "--cluster", farm.file]
+            commands.append(command := stack.enter_context(subprocess.Popen(line, stderr=subprocess.PIPE, text=True)))
+            stack.callback(command.kill)
+            assert any(f"It waits for frames of '{series.name}'" in said for said in command.stderr)
+        send(farm, series, [15])
+        assert finish(farm, series, 24).ok
+        assert [command.wait() for command in commands] == [0, 0]
+
+
+def test_a_rerun_that_ended_before_its_series_exports_the_frames_of_its_volumes(farm, client, tmp_path):
+    begin(farm, series := random_series(300, window=90))
+    send(farm, series, range(270))
+    again = client.rerun(series.name, f"{series.name}-again", Rerun(filter="hann", volumes=3)).name
+    assert client.wait(again).projections is None
+    export_frames(client, again, raw := tmp_path / "raw.h5")
+    assert np.array_equal(reconstructed(raw)[0], client.volumes(again))

@@ -9,11 +9,12 @@ from ome_zarr_models.v05.image import Image as OmeImage
 
 from experiments.stacks import Scans, joined, made
 from slicefarm import Problem
-from slicefarm.export import Stack, export_slices, overlaps
+from slicefarm.export import Stack, export_frames, export_slices, overlaps
+from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import ScanSettings
 from slicefarm.net.tasks import all_of
 from slicefarm.sources.phantom import Spheroid, line_integrals, seed_pod
-from tests.export.readers import read_export
+from tests.export.readers import as_in_0_9, read_export, snapshot
 from tests.system.commands import refusal, succeeds
 
 TALL, SIDE, ANGLES = 100, 64, np.arange(60) * 3.0
@@ -236,3 +237,38 @@ def test_rings_do_not_choose_among_the_periods_of_a_string_of_beads(seed):
         rings = random.normal(0, 0.2, (48, 50)) / np.sqrt(np.arange(1, 51))
         scans[first] = (beads + rings[:, (32 * np.hypot(x, y)[0]).astype(int)]).astype("f4")
     assert joined(scans, 20.5)[0] == pytest.approx(20.5, abs=0.6)
+
+
+@pytest.mark.parametrize(("sign", "bin"), [(1, 1), (-1, 1), (1, 2)])
+def test_reruns_of_some_rows_lie_that_far_below_their_stages_height(client, scanned, tmp_path, sign, bin):
+    scans = {scanned(first, 64, stage_y_mm=sign * first / 100): rows for first, rows in [(0, (28, 64)), (36, (0, 50))]}
+    parts = [client.rerun(scan, f"{scan}-part", Rerun(row_range=rows, bin=bin)).name for scan, rows in scans.items()]
+    found = offsets_of(client, Stack(parts), tmp_path / "all.npy")
+    np.testing.assert_allclose([found[part] for part in parts], [(0, 0, 0), (8 / bin, 0, 0)], atol=0.2)
+
+
+def test_the_exported_frames_of_some_rows_keep_their_height(client, cluster_file, scanned, tmp_path):
+    top, below = scanned(0, 64, stage_y_mm=0.0), scanned(36, 50, stage_y_mm=0.36)
+    for rows in (14, 64), (14, 50):
+        part = client.rerun(top, f"{top}-p", Rerun(row_range=rows)).name
+        export_frames(client, part, file := tmp_path / f"{rows[1]}.h5")
+        succeeds("submit", file, "--scan", top := f"{part}f", "--trust-angles", "--cluster", cluster_file)
+    found = offsets_of(client, Stack([top, below]), tmp_path / "all.npy")
+    np.testing.assert_allclose([found[top], found[below]], [(0, 0, 0), (8, 0, 0)], atol=0.2)
+
+
+@pytest.mark.parametrize("given", [{"offsets": np.array([0, 30], "u1")}, {"heights_mm": np.array([0, 0.3], "f4")}])
+def test_heights_and_offsets_may_be_arrays(client, scanned, tmp_path, given):
+    found = offsets_of(client, Stack([scanned(0), scanned(30)], **given), tmp_path / "all.npy")
+    np.testing.assert_allclose([*found.values()], [(0, 0, 0), (30, 0, 0)], atol=0.2)
+
+
+def test_a_stack_that_0_9_joined_is_not_vouched_for(client, scanned, tmp_path):
+    stack, out = Stack([scanned(0), scanned(30)], offsets=(0, 30)), tmp_path / "all.npy"
+    (tmp_path / "all.npy.json").write_text(as_in_0_9(record := export_slices(client, stack, out)))
+    before = snapshot(tmp_path)
+    with pytest.raises(Problem, match="or earlier, which may be wrong"):
+        export_slices(client, stack, out)
+    assert snapshot(tmp_path) == before
+    out.unlink()
+    assert export_slices(client, stack, out) == record

@@ -6,18 +6,21 @@ The names of plain tests say what should hold, and does not.
 from tests.known_issues.rows import Plain, shared
 
 OPEN_BUGS = {
-    "A rebuild can fall short if stores failed too": [
-        Plain("test_copies.py::test_a_rebuild_knows_a_retaken_frame_although_its_receipt_was_lost_with_the_ledger"),
-    ],
     "Third copies can wait": [
         Plain("test_copies.py::test_stores_that_are_nine_tenths_full_take_the_third_copies_that_fit"),
     ],
     "Two senders can mix one scan": [
         *shared("detectors/two_senders_mix_one_scan"),
+        Plain("test_senders.py::test_a_retake_in_large_batches_gives_no_slice"),
+        Plain("test_senders.py::test_a_retake_whose_flats_are_refused_gives_no_slice"),
+        Plain("test_senders.py::test_a_fast_scans_creator_owns_up_in_time_if_it_fills_anothers_gaps"),
         Plain("test_senders.py::test_two_acquisitions_over_plain_http_that_stop_where_they_meet_give_no_slice"),
         Plain("test_senders.py::test_a_retake_over_plain_http_that_stops_at_its_first_refusal_gives_no_slice"),
         Plain("test_senders.py::test_a_retake_that_opens_the_scan_again_after_each_refusal_is_no_resumption"),
         Plain("test_senders.py::test_a_retake_is_noticed_although_it_does_not_own_up"),
+    ],
+    "A followed retake can keep old frames": [
+        Plain("test_retakes.py::test_a_followed_retake_that_lost_its_first_projection_does_not_get_the_old_one"),
     ],
     "A bridge's series can wait for flats or darks that were never taken": [
         Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),
@@ -28,7 +31,7 @@ OPEN_BUGS = {
     "A bridge that is behind loses its queue if it is killed": [*shared("detectors/killed_pva_bridge_loses_frames")],
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
-        Plain("test_centres.py::test_half_a_turn_whose_first_views_are_partly_blocked_gets_its_centre"),
+        Plain("test_centres.py::test_a_scan_in_wide_steps_whose_first_views_are_partly_blocked_gets_its_centre"),
         Plain("test_centres.py::test_a_wide_laminate_gets_its_centre_in_a_beam_that_tilts"),
         Plain("test_centres.py::test_a_wide_sample_with_an_opaque_inclusion_gets_the_centre_that_its_doubt_names"),
         Plain("test_spoilt_scans.py::test_a_file_whose_flats_lead_a_wide_sample_that_shows_no_pattern_is_refused"),
@@ -42,20 +45,22 @@ OPEN_BUGS = {
         Plain("test_spoilt_scans.py::test_a_slight_tilt_of_a_wide_sample_is_a_finding"),
         Plain("test_spoilt_scans.py::test_shuffled_frames_of_a_faint_wide_sample_are_a_finding"),
     ],
-    "A slice can change by over a 30th of its noise": [
-        Plain("test_late_corrections.py::test_with_phase_retrieval_rounding_stays_under_a_30th_of_the_noise"),
-        Plain(
-            "test_late_corrections.py::test_a_late_centre_keeps_its_bound_if_a_wire_far_outside_the_view_flashes_past"
-        ),
+    "Publications can get other numbers": [
+        Plain("test_copies.py::test_publications_keep_their_numbers_if_the_ledger_is_lost_while_no_store_can_write"),
     ],
     "The report can mislead": [
         Plain("test_science.py::test_a_thin_plate_that_is_longer_than_the_view_is_not_blamed"),
         Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
     ],
-    "A rush of tiny frames can swamp stores that share their cores": [
-        Plain("test_long_runs.py::test_an_accepted_rush_of_tiny_frames_is_saved_by_sixteen_stores_on_three_cores"),
+    "Counts of frames can trail by over 2 s": [
+        Plain("test_sharing.py::test_a_list_counts_the_frames_of_a_resumed_scan_that_waits_to_be_loaded"),
+        Plain("test_sharing.py::test_one_look_finds_the_frames_that_an_unheard_store_has_put_in_a_series_gaps"),
     ],
     "Accepted scans can be late": [
+        Plain("test_long_runs.py::test_a_sweep_of_very_many_short_lines_takes_at_most_its_forecast"),
+        Plain(
+            "test_sharing.py::test_the_forecast_of_a_search_allows_for_reading_every_projection_again_over_a_slow_link"
+        ),
         Plain(
             "test_long_runs.py::test_a_rerun_with_two_passes_keeps_the_least_deadline_that_is_accepted_on_shared_cores"
         ),
@@ -71,6 +76,12 @@ OPEN_BUGS = {
         ),
         Plain("test_sharing.py::test_a_first_scan_is_refused_if_the_network_will_leave_the_stores_too_little_cpu"),
         Plain("test_sharing.py::test_the_first_of_three_scans_gets_more_than_a_third_of_a_slow_disk"),
+    ],
+    "Crowded cores slow a takeover": [
+        Plain(
+            "test_long_runs.py::"
+            "test_two_clusters_on_four_cores_each_get_over_the_loss_of_a_machine_in_the_promised_times"
+        ),
     ],
     "Deadlines go before places in the queue": [
         Plain("test_sharing.py::test_a_rush_of_other_groups_scans_delays_no_long_scan_or_rerun"),

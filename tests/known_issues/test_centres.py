@@ -34,9 +34,9 @@ def test_a_wide_sample_with_an_opaque_inclusion_gets_the_centre_that_its_doubt_n
 
 
 @open_bug
-def test_half_a_turn_whose_first_views_are_partly_blocked_gets_its_centre():
-    made = random_scan(2).but(rows=6, given_px=None)
-    (shade := np.ones((len(made.angles), made.columns)))[:18, :128] = 0.2
+def test_a_scan_in_wide_steps_whose_first_views_are_partly_blocked_gets_its_centre():
+    made = random_scan(2).but(rows=6, given_px=None, angles=np.arange(72) * 2.5)
+    (shade := np.ones((len(made.angles), made.columns)))[:4, :128] = 0.2
     search = find_center(made.settings, made.but(spoil=lambda light: light * shade).read_band)
     with the_bug():
         assert search.center == pytest.approx(made.center, abs=1)

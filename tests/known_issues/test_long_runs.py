@@ -15,7 +15,9 @@ from benchmarks.shift.__main__ import Shift, measure
 from benchmarks.shift.slow_cores import stores_on_few_cores
 from tests.known_issues.expecting import by_chance, the_bug
 from tests.known_issues.running import HERE, has, run
+from tests.system.farm import scan_path
 from tests.system.scans import random_scan
+from tests.waiting import eventually
 
 pytestmark = [
     pytest.mark.skipif(not os.environ.get("SLICEFARM_LONG"), reason="A long run. Set SLICEFARM_LONG=1 for it"),
@@ -69,18 +71,6 @@ def shift_on_slow_stores():
     figures = measure(Shift(seed=22, scarce="store-cpu", load=2))
     assert not figures.wrong_slices
     return figures
-
-
-@by_chance
-def test_an_accepted_rush_of_tiny_frames_is_saved_by_sixteen_stores_on_three_cores():
-    cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:3]))
-    flags = "--rows 2 --columns 16 --angles 8000 --fps 1000 --scans 8 --period-s 0.01 --senders 8 --stores 16 "
-    flags += "--coordinators 2 --workers 2 --deadline-s 600 --reserve-mb 0 --data-in /dev/shm"
-    command = ["taskset", "-c", cores, sys.executable, "-m", "benchmarks.tail", *flags.split()]
-    done = subprocess.run(command, cwd=HERE.parents[1], capture_output=True, text=True)
-    with the_bug():
-        assert "Gave up after" not in done.stderr
-    assert not done.returncode or "for lack of stores" in done.stderr, done.stderr
 
 
 @by_chance
@@ -171,3 +161,32 @@ def test_two_overloaded_clusters_on_five_cores_refuse_no_work_that_fits(tmp_path
         broken = set().union(*pool.map(rush, ["link", "memory"]))
     with the_bug():
         assert "fitting_work_accepted" not in broken
+
+
+@by_chance
+def test_two_clusters_on_four_cores_each_get_over_the_loss_of_a_machine_in_the_promised_times(tmp_path):
+    program = "-c", "import os; os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:4]); import checker.__main__"
+
+    def hurt(seed):
+        return broken_promises(tmp_path / seed, "campaign", "--runs", "1", "--first-seed", seed, program=program)
+
+    with ThreadPoolExecutor(2) as pool:
+        broken = set().union(*pool.map(hurt, ["20", "28"]))
+    with the_bug():
+        assert not broken & {"readable_with_one_down", "quick_takeover", "back_after_second_restart"}
+
+
+@by_chance
+def test_a_sweep_of_very_many_short_lines_takes_at_most_its_forecast(start_farm):
+    farm = start_farm(workers=3, worker_cores=1, capacities=None)
+    farm.open(scan := random_scan(rows=2, columns=16, angles=100_000, fps=500, deadline_s=600))
+    farm.send(scan, scan.slots)
+    farm.wait(scan)
+    sweep, began_s = {"row": 0, "centers": [6 + step / 10 for step in range(41)]}, time.monotonic()
+    accepted = farm.ask("PUT", f"{scan_path(scan.name)}/reruns/sweep", json={"sweep": sweep, "deadline_s": 600}).json()
+    path = scan_path(accepted["name"])
+    forecast_s = time.monotonic() - began_s + farm.get(path).json()["time_left_s"]
+    tail_s = eventually(lambda: farm.get(f"{path}?wait=5").json()["tail_s"], 600)
+    print(f"It took {tail_s} s, with a forecast of {forecast_s:.1f} s.")
+    with the_bug():
+        assert tail_s <= forecast_s

@@ -25,6 +25,6 @@ def test_a_stack_with_only_tiny_details_is_not_joined_18_slices_off():
 
 @open_bug
 def test_a_thin_plate_that_is_longer_than_the_view_is_not_blamed():
-    found = report(random_scan(4).but(rows=4, size=1.8, flatness=0.02, attenuation=6, grains=0, off_axis=0.05))
+    found = report(random_scan(50).but(rows=4, size=1.8, flatness=0.02, attenuation=6, grains=0, off_axis=0.05))
     with the_bug():
         assert set(codes(found)) <= {"leaves_view"}

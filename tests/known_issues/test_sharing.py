@@ -5,10 +5,17 @@ import contextlib
 import pytest
 
 from slicefarm.model.errors import Problem
+from slicefarm.model.messages.stores import SavedFrames, StoreReport
+from slicefarm.model.records import Record
+from slicefarm.model.segments import Kind, inner_id
+from tests.coordinator import terms
 from tests.coordinator.busy_stage import BusyStage
-from tests.coordinator.stage import Stage, settings
+from tests.coordinator.stage import HOLDERS, Stage, record_frames, settings
 from tests.coordinator.test_admission import refusal
+from tests.coordinator.test_history import with_history
 from tests.coordinator.test_measuring import stores_work
+from tests.coordinator.test_segments import WINDOW, records_of
+from tests.coordinator.test_series_admission import series as series_settings
 from tests.coordinator.test_shares import resumed_beyond_their_places, worked_on
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.store.test_gate import first_scans_share
@@ -89,3 +96,46 @@ def test_a_resumed_scan_that_has_all_its_frames_runs_only_within_its_groups_shar
     stage.wait(1)
     with the_bug():
         assert paused[0].id not in worked_on(stage)
+
+
+@open_bug
+def test_the_forecast_of_a_search_allows_for_reading_every_projection_again_over_a_slow_link():
+    declared = settings(rows=8, columns=512, angles=12_000, fps=10, center=None, deadline_s=600)
+    expected_s = Stage(workers=8, link_mb_s=10).farm.accepting.dry_run_requested("g/a", declared)
+    with the_bug():
+        assert expected_s > declared.angles * declared.frame_bytes / 10e6 / 2, "Even if the frames pack to half."
+
+
+@open_bug
+async def test_a_list_counts_the_frames_of_a_resumed_scan_that_waits_to_be_loaded():
+    stage, records = with_history(stalled=1), {"flats/0": Record("d", HOLDERS)}
+    scan_id = stage.farm.catalog.header("a/0").id
+    async with terms.next_term(stage) as term:
+        record_frames(stage.ledger, scan_id, records)
+        saved = [SavedFrames(scan_id, records, {"store": 1.0})]
+        term.farm.store_reported(StoreReport(name="s0", boot="1", free_bytes=0, saved=saved))
+        listed = (await terms.listed(term))["a/0"]
+        assert (await term.status("a/0")).saved_frames == 1
+    with the_bug():
+        assert listed["saved_frames"] == 1
+
+
+@open_bug
+async def test_one_look_finds_the_frames_that_an_unheard_store_has_put_in_a_series_gaps():
+    stage, count = Stage(), 12
+    series = stage.accept("g/a", series_settings(9 * count, rows=1, columns=16, fps=1000, window=WINDOW, stride=8192))
+    homes = [inner_id(series.id, Kind.FRAMES, number) for number in range(count)]
+    for number, home in enumerate(homes):
+        record_frames(stage.ledger, home, records := records_of([8192 * number + 1]))
+        stage.farm.frames.reported(SavedFrames(home, records, {"store": 1.0}))
+    stage.farm.segments.rest(series, 0)
+    stage.settle()
+    async with terms.next_term(stage) as term:
+        series = await term.scan("g/a")
+        assert series.saved_projections == count
+        for number, home in enumerate(homes):
+            record_frames(stage.ledger, home, records_of([8192 * number]))
+        await term.look_for_frames(series)
+        assert series.saved_projections > count
+    with the_bug():
+        assert series.saved_projections == 2 * count

@@ -45,7 +45,7 @@ def test_partly_blocked_views_do_not_spoil_the_slice():
 
 @open_bug
 def test_a_slight_tilt_of_a_wide_sample_is_a_finding():
-    found = report(porous(random_scan(0), tilt_deg=0.5, size=1.5))
+    found = report(porous(random_scan(5), tilt_deg=0.5, size=1.5))
     with the_bug():
         assert codes(found)
 

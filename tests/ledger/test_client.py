@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import time
 from pathlib import Path
 
 import aiohttp
@@ -169,3 +170,33 @@ async def test_a_member_whose_answers_are_of_an_earlier_release_is_passed_over()
 
     async with caller_of(member, "abc") as ledger:
         assert (await ledger.transact()).succeeded
+
+
+async def test_an_addition_that_queues_at_a_serving_member_is_not_taken_to_another():
+    attempts = []
+
+    async def member(name, is_attempt):
+        attempts.extend([name] * is_attempt)
+        await asyncio.sleep(5 * (len(attempts) == 1))
+        return Applied(1, "token", True, {})
+
+    async with caller_of(member, "abc") as ledger:
+        assert await ledger.add({"block": {0: b"record"}}, {}) == {}
+    assert set(attempts) == {"a"}
+
+
+@pytest.mark.parametrize("answers_pings", [False, True])
+@pytest.mark.parametrize("serves_s", [0, 3])
+async def test_an_addition_soon_leaves_a_member_that_serves_no_more(answers_pings, serves_s):
+    attempts, began_s = [], time.monotonic()
+
+    async def member(name, is_attempt):
+        attempts.extend([name] * is_attempt)
+        is_stuck = len(attempts) == 1 or time.monotonic() - began_s > serves_s
+        if name == "a" and is_stuck and (is_attempt or not answers_pings):
+            await asyncio.Event().wait()
+        return Applied(1, "token", True, {})
+
+    async with caller_of(member, "abc") as ledger:
+        assert await ledger.add({"block": {0: b"record"}}, {}) == {}
+        assert time.monotonic() - began_s < serves_s + 1.5

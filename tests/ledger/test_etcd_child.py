@@ -37,7 +37,8 @@ async def test_a_call_that_outlives_etcd_is_unavailable():
         await gateway.seats()
 
 
-async def test_the_connections_of_a_burst_are_closed_although_calls_keep_coming(monkeypatch):
+@pytest.mark.parametrize("burst", [8, 30])
+async def test_the_connections_of_a_burst_are_closed_although_calls_keep_coming(monkeypatch, burst):
     async def answer(_):
         return web.json_response({})
 
@@ -47,8 +48,11 @@ async def test_the_connections_of_a_burst_are_closed_although_calls_keep_coming(
     monkeypatch.setattr("slicefarm.net.pool.KEEP_IDLE_S", 1)
     monkeypatch.setattr("slicefarm.net.connections._SWEEP_S", 0.5)
     async with contextlib.aclosing(Gateway(path)) as gateway:
-        await asyncio.gather(*(gateway.seats() for _ in range(10)))
-        assert len(runner.server.connections) == 10
+        await asyncio.gather(*(gateway.seats() for _ in range(burst)))
+        async with asyncio.timeout(0.9):  # Before any has been idle for too long.
+            while len(runner.server.connections) > 8:
+                await asyncio.sleep(0.01)
+        assert len(runner.server.connections) == 8
         async with asyncio.timeout(15):
             while len(runner.server.connections) > 1:
                 await gateway.seats()

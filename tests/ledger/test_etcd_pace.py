@@ -15,9 +15,11 @@ from slicefarm.ledger.etcd.incarnation import Incarnation
 from slicefarm.ledger.etcd.launcher import Launcher
 from slicefarm.ledger.etcd.layout import Founding
 from slicefarm.ledger.etcd.paging import Listing
-from slicefarm.ledger.protocol import Seat
-from slicefarm.ledger.spares import fit_members
-from slicefarm.model.errors import unavailable
+from slicefarm.ledger.etcd.peers import Peers
+from slicefarm.ledger.protocol import DiskReport, Seat, Status
+from slicefarm.ledger.spares import fit_members, slow_members
+from slicefarm.model.config import LedgerNode
+from slicefarm.model.errors import Problem, unavailable
 
 SEATS = [Seat(number, name, votes=True) for number, name in enumerate("abc", 1)]
 KEYS = [b"data/%03d/%02d" % (folder, number) for folder in range(100) for number in range(20)]
@@ -196,3 +198,82 @@ def test_members_that_lag_hold_up_neither_audits_nor_receipts_nor_the_operator(l
             await asyncio.sleep(120)
             assert member.audits
             assert laggards == "ab" or waits == ["a"]
+
+
+def test_a_disk_counts_as_slow_only_once_that_lasts_and_no_longer_soon_after():
+    async def is_slow_during(member, seconds, sync_s):
+        launcher, found = Mock(_incarnation=member.run, _disk=member.disk, _owners={}, _seat=SEATS[2]), []
+        for _ in range(seconds):
+            last = member.run.fitness.metrics
+            member.run.fitness.metrics = Metrics(last.sync_s + sync_s, last.syncs + 1)
+            await asyncio.sleep(1)
+            found.append(bool(slow_members({"c": await Launcher.status(launcher)})))
+        return found
+
+    @in_no_time
+    async def _():
+        member = Member(AsyncMock())
+        member.run.gateway.metrics.side_effect = unavailable("The test sets them.")
+        async with member.serving():
+            await asyncio.sleep(0.5)
+            assert all(await is_slow_during(member, 2, 0.5))  # A restart does not hide it.
+            assert not any((await is_slow_during(member, 20, 0.08))[1:])
+            assert not any(await is_slow_during(member, 5, 1.0) + await is_slow_during(member, 20, 0.002))
+            assert all((await is_slow_during(member, 20, 0.15))[5:])
+            assert not any((await is_slow_during(member, 20, 0.002))[5:])
+
+
+@pytest.mark.parametrize(("sync_s", "commits", "stops"), [(2, False, True), (2, True, False), (0.01, False, False)])
+def test_a_member_too_slow_for_any_commit_stops_once_another_waits_to_join(monkeypatch, sync_s, commits, stops):
+    monkeypatch.setattr("slicefarm.ledger.etcd.incarnation.time", SimpleNamespace(monotonic=now))
+
+    @in_no_time
+    async def _():
+        run = Member(AsyncMock()).run
+        run.usual_sync_s = sync_s
+        run._statuses = {"a": Status(serving=True, commits=commits, seat_id=1), "b": Status(cluster="cluster")}
+        calling = asyncio.create_task(run._call_the_roll())
+        assert not (await asyncio.wait([calling], timeout=10))[0]
+        assert bool((await asyncio.wait([calling], timeout=50))[0]) == stops
+        assert calling.cancel() or calling.result() is None
+
+
+@pytest.mark.parametrize(("syncs_s", "is_slow"), [([0.5, 0.5, 0.5], True), ([3, 0.5, 0.01], False), ([0.01], False)])
+async def test_a_stopped_member_reports_a_slow_disk_only_if_each_sync_is_slow(monkeypatch, tmp_path, syncs_s, is_slow):
+    monkeypatch.setattr(Disk, "_timed_write_s", Mock(side_effect=syncs_s))
+    monkeypatch.setattr("slicefarm.ledger.etcd.launcher.salvage", AsyncMock(return_value=DiskReport()))
+    await Launcher._survey_disk(launcher := Mock(_disk=Disk(tmp_path)))
+    assert launcher._publish.call_args.args[0].is_slow is is_slow
+
+
+@pytest.mark.parametrize("commit_s", [0.01, 2, 4])
+def test_a_member_gets_a_new_seat_although_each_commit_waits_for_a_slow_disk(monkeypatch, commit_s):
+    members = [LedgerNode(name=name, port=ord(name), peer_port=ord(name) + 100, data_dir="") for name in "abc"]
+    seats, known_at = [*SEATS], 0.0
+
+    async def call(_, url, subject, __, timeout_s):
+        nonlocal known_at
+        if "/status" in url:  # The slow member hears of a change later.
+            return Status(cluster="cluster", seats=[*seats] if now() >= known_at or ":97/" in url else SEATS[:2])
+        takes_s = commit_s * (4 if url.endswith("remove") else 1)
+        await asyncio.sleep(min(takes_s, timeout_s))
+        if takes_s > timeout_s:
+            raise unavailable("No answer.")
+        seats[2:], known_at = [Seat(4, subject, votes=False)] * url.endswith("add"), now() + commit_s
+        return None
+
+    for module in ("peers", "launcher"):
+        monkeypatch.setattr(f"slicefarm.ledger.etcd.{module}.time", SimpleNamespace(monotonic=now))
+    monkeypatch.setattr("slicefarm.ledger.etcd.peers.call", call)
+    monkeypatch.setattr("slicefarm.ledger.etcd.launcher.peer_url", lambda node: node.name)
+    launcher = Mock(_node=members[2], _cluster="cluster", _owners={name: name for name in "abc"}, _back_off_until=0)
+    launcher._own_seat = lambda seats: next(iter(seats[2:]), None)
+
+    @in_no_time
+    async def _():
+        peers, taken = Peers(Mock(), "c", members), None
+        while not taken:
+            assert now() < 60
+            with contextlib.suppress(Problem):
+                taken = await Launcher._take_new_seat(launcher, peers, "a", [*seats])
+        assert taken[0] == Seat(4, "c", votes=False)

@@ -21,7 +21,10 @@ async def impatient(tmp_path):
 
 async def test_with_one_member_long_dead_the_others_restart_on_any_disk_and_it_returns(impatient):
     rig = impatient
-    rig.copy_disks(1)
+    rig.copy_disks(1)  # On a busy machine, this pause can cost it its vote.
+    async with rig.caller(through=1) as ledger:
+        await eventually(lambda: ledger.read_prefix(""))
+    await rig.until(0, lambda status: sum(seat.votes for seat in status.seats) == 3)
     rig.kill(2)
     await rig.voters_become(0, 1)
     async with rig.caller() as ledger:

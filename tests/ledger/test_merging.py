@@ -155,3 +155,14 @@ async def test_a_member_forgets_idle_blocks_and_their_entries_still_win(short_me
     assert (await members[0].apply(adding({0: b"late", 1: b"new"}))).taken == {"b": {0: b"first"}}
     assert back_end.applied[0].expect == {"b": None}
     assert back_end.entries() == {0: b"first", 1: b"new"}
+
+
+async def test_a_write_that_etcd_has_dropped_holds_up_the_next_additions_only_briefly(back_end, members):
+    back_end.most_wait_s = 1e6
+    dropped = asyncio.create_task(members[0].apply(adding({0: b""}, replicated=True)))
+    await asyncio.sleep(0.1)
+    back_end.most_wait_s = 0
+    async with asyncio.timeout(2.5):
+        assert (await members[0].apply(adding({1: b""}, replicated=True))).succeeded
+    with pytest.raises(Problem, match="not answered"):
+        await dropped

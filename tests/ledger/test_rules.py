@@ -3,6 +3,7 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
 from slicefarm.ledger.etcd import rules
 from slicefarm.ledger.etcd.bundles import pack
@@ -254,5 +255,26 @@ def test_the_lead_goes_to_a_much_quicker_disk_and_stays_if_all_are_slow():
     def peers(*syncs_s):
         return {str(seat): Status(serving=True, seat_id=seat, sync_s=each) for seat, each in enumerate(syncs_s, 1)}
 
-    assert rules.quicker_seat(0.3, peers(0.05, 0.002)) == 2
-    assert rules.quicker_seat(0.3, peers(0.2, None)) is None
+    assert rules.quicker_seat(0.3, SEATS, peers(0.05, 0.002)) == 2
+    assert rules.quicker_seat(0.3, SEATS, peers(0.2, None)) is None
+
+
+def test_a_very_slow_member_keeps_the_lead_while_every_majority_needs_it():
+    peers = {"b": Status(serving=True, seat_id=1, sync_s=0.002), "c": Status(cluster="first")}
+    assert rules.quicker_seat(0.7, SEATS, peers) is rules.quicker_seat(0.7, SEATS[:2], peers) is None
+    assert rules.quicker_seat(0.05, SEATS, peers) == 1
+
+
+def test_a_slow_disk_hands_its_copy_to_another_founder_unless_an_earlier_release_would_choose_otherwise():
+    slow, quick = replace(holding(2, 9), is_slow=True), replace(holding(2, 8), is_slow=False)
+    assert plan(slow, quick, quick) == Found("b", "a", NAMES)
+    assert plan(slow, quick, holding(2, 8)) == plan(slow, slow, slow) == found("a")
+
+
+def test_a_slow_member_gives_way_only_to_a_cluster_that_can_open_without_it():
+    peers = {"b": Status(serving=True, cluster="first", seat_id=1), "c": Status(cluster="first")}
+    assert rules.holds_up_a_joiner(2, SEATS, OWNERS, peers)
+    assert not rules.holds_up_a_joiner(0.1, SEATS, OWNERS, peers)
+    assert not rules.holds_up_a_joiner(2, SEATS[:2], OWNERS, peers)
+    assert not rules.holds_up_a_joiner(2, SEATS, OWNERS, peers | {"b": replace(peers["b"], commits=True)})
+    assert not any(rules.holds_up_a_joiner(2, SEATS, OWNERS, {name: peers[name]}) for name in peers)

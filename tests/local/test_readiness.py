@@ -9,8 +9,10 @@ import msgspec
 import pytest
 
 from slicefarm.client.access import Access
+from slicefarm.ledger.protocol import Seat, Status
 from slicefarm.local import readiness
 from slicefarm.model.api import ClusterStatus
+from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem
 from slicefarm.model.health import Alarm, Health, RoleHealth
 from slicefarm.model.versions import KNOWN, Span
@@ -64,3 +66,27 @@ def test_a_cluster_that_has_gone_on_to_a_later_release_is_not_taken_for_silent(c
         ledger = msgspec.structs.replace(config().ledgers[0], port=server.server_port)
         assert readiness._ask(ledger, Access([ledger.url], "token"), "POST", "/status") is None
     assert "ledger runs next" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("syncs_s", "lacking"),
+    [
+        ([0.06, 0.06, 0.06], ""),
+        ([0, 0.5, 0], "a quicker disk at l1 (500 ms a sync). A slow member can be stopped to replace its disk"),
+        ([0.2, 0.5, 0], "a quicker disk at l0 (200 ms a sync), l1 (500 ms a sync)"),
+        ([0, 0.5, None], "l2"),
+        ([0, 0.5, 0, 0, 0], ""),
+    ],
+)
+def test_it_waits_while_a_restart_would_leave_the_ledger_to_a_slow_disk(monkeypatch, syncs_s, lacking):
+    def ask(member, *_):
+        if (sync_s := syncs_s[seat := members.index(member)]) is not None:
+            sound = {"serving": True, "commits": True, "reaches": [*seats], "seats": [Seat(seat, "", votes=True)]}
+            return msgspec.msgpack.encode(Status(seat_id=seat, usual_sync_s=sync_s, **sound))
+        return None
+
+    seats = range(len(syncs_s))
+    members = [LedgerNode(name=f"l{n}", port=20 + n, peer_port=30 + n, data_dir="") for n in seats]
+    monkeypatch.setattr(readiness, "_ask", ask)
+    cluster = msgspec.structs.replace(config(), ledgers=members)
+    assert readiness._ledgers_lacking(cluster, Access(["http://127.0.0.1:1"], "token")) == lacking

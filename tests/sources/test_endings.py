@@ -107,6 +107,58 @@ def test_a_folder_that_is_half_overwritten_must_rest_for_longer(tmp_path, overwr
     assert rest_s(tmp_path) == 900
 
 
+def written_at(time_s, folder, *patterns):
+    for path in (path for pattern in patterns for path in folder.glob(pattern)):
+        os.utime(path, (0, time_s))
+
+
+def taken_long_ago(folder):
+    written_at(1000, tiff_folder(folder), "*")
+    written_at(1001, folder, "*.tif")
+    return folder
+
+
+def test_flats_from_long_before_a_new_scan_make_no_pause(tmp_path):
+    written_at(1301, taken_long_ago(tmp_path), "proj*")
+    assert rest_s(tmp_path) == 2
+
+
+def test_nor_do_they_if_its_projections_were_copied_out_of_order(tmp_path):
+    written_at(1301, taken_long_ago(tmp_path), "proj*")
+    written_at(1302, tmp_path, "proj_0.tif")
+    assert rest_s(tmp_path) == 3
+
+
+def test_a_retake_whose_closing_flats_are_still_the_old_ones_is_neither_followed_nor_finished(tmp_path):
+    written_at(1301, taken_long_ago(tmp_path), "dark*", "flat_0.tif", "proj*")
+    assert not (growing := GrowingScan(tmp_path, Choices(), {"projections": 12})).survey().plan
+    assert growing.rest_s(60) == rest_s(tmp_path) == 900
+    written_at(1311, tmp_path, "flat_1.tif")
+    assert growing.rest_s(60) == rest_s(tmp_path) == 30
+
+
+def test_a_retake_in_place_awaits_flats_that_all_come_last(tmp_path):
+    written_at(1301, taken_long_ago(tmp_path), "dark*", "proj*")
+    os.utime(tmp_path, (0, 1001))
+    assert rest_s(tmp_path) == 900
+
+
+def test_so_does_one_that_was_seen_to_replace_its_files(tmp_path):
+    written_at(1301, taken_long_ago(tmp_path), "dark*", "proj_[0-4].tif")
+    assert not (growing := GrowingScan(tmp_path, Choices(), {"projections": 12})).survey().plan
+    written_at(1301, tmp_path, "proj*")
+    assert not growing.survey().plan and growing.rest_s(60) == 900
+
+
+@pytest.mark.parametrize(("times_s", "waits_s"), [((1301, 1001), 900), ((1301, 1311), 2)])
+def test_data_files_that_are_half_replaced_must_rest_for_longer(h5, times_s, waits_s):
+    links = {f"entry/data/data_00000{n}": h5py.ExternalLink(f"data_00000{n}.h5", "data") for n in (1, 2)}
+    for n, part in enumerate(np.split(PROJECTIONS, 2)):
+        os.utime(write_hdf5(h5.with_name(f"data_00000{n + 1}.h5"), {"data": part}), (0, times_s[n]))
+    choices = Choices(angle_range=(0, 165), flat_value=4000)
+    assert GrowingScan(write_hdf5(h5, links), choices, {"projections": 12}).rest_s(60) == waits_s
+
+
 def test_only_the_scans_own_files_show_that_its_writer_is_alive(tmp_path, h5):
     raw, growing = linking(h5), GrowingScan(h5, Choices(), {})
     raw.unlink()

@@ -60,6 +60,7 @@ def test_a_worker_that_cannot_compute_stays_up_blames_no_scan_and_comes_back_whe
     mark.touch()
     farm.send(later, later.slots)
     eventually(lambda: "wrong_result" in [alarm["code"] for alarm in farm.cluster()["health"]["alarms"]])
+    eventually(lambda: farm.status(later)["saved_frames"] == len(later.slots))  # A status trails its frames.
     assert (farm.status(later)["state"], farm.status(later)["final_slices"]) == ("reconstructing", 0)
     mark.unlink()
     farm.check(later)

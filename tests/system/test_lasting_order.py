@@ -1,5 +1,6 @@
 """The ledger is lost after readers have been given the publications of scans that are still running."""
 
+import resource
 import shutil
 import signal
 
@@ -77,6 +78,46 @@ def test_a_half_published_scan_goes_on_after_its_last_publication(tmp_path):
         farm.restart("worker-0")
         farm.check(scan)
         assert farm.publications(scan)[: len(before)] == before
+
+
+def limit_files(farm, most_bytes):
+    for store in ("store-0", "store-1"):
+        resource.prlimit(farm.nodes[store]["pid"], resource.RLIMIT_FSIZE, (most_bytes, -1))
+
+
+def listed_while_no_store_writes(farm, series):
+    many.begin(farm, series)
+    many.send(farm, series, range(18))
+    farm.wait(many.volume(series, 0))
+    farm.wait(series, "stalled")
+    limit_files(farm, 0)
+    before = listed(farm, series, [0])
+    assert not copies_of_lists(farm)
+    return before
+
+
+def copies_of_lists(farm):
+    return sum(copy.name.startswith("listed") for copy in sidecars_in(farm.file.parent))
+
+
+def listed_after_a_rebuild(folder, series):
+    lose_ledger(folder, None)
+    with running(folder, coordinators=1) as farm:
+        farm.kill("worker-0")
+        rebuild(farm)
+        return [farm.publications(many.volume(series, 0))]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_what_was_listed_while_no_store_could_write_is_saved_once_one_can(tmp_path, is_restarted):
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        before = listed_while_no_store_writes(farm, series := many.random_series(48, rows=40))
+        if is_restarted:
+            farm.kill("coordinator-0")
+            farm.restart("coordinator-0")
+        limit_files(farm, -1)
+        eventually(lambda: copies_of_lists(farm) >= 2)
+    assert listed_after_a_rebuild(folder, series) == before
 
 
 def test_slices_that_were_listed_are_not_published_again_for_other_frames(tmp_path):

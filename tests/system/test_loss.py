@@ -304,3 +304,23 @@ def test_the_drain_of_a_store_that_is_down_waits_while_it_may_have_the_last_copy
     assert 0 not in counts and counts[-1] == 1
     assert farm.ask("DELETE", scan_path(scan.name)).ok
     eventually(lambda: scans_to_move(farm, last.store) == 0)
+
+
+def test_ready_tells_of_a_lost_manifest_until_the_folders_are_back(start_farm, tmp_path):
+    settled(farm := start_farm(stores=2, workers=1, store_cores=1), scan := random_scan())
+    ready = "ready", "--config", farm.file.with_name("config.toml"), "--patience-s", "60"
+    folders = {copy.folder.parents[1].name: copy.folder for copy in copies_of(farm, scan, "")}
+    for node in ("coordinator-0", *folders):
+        farm.kill(node)
+    for store, folder in folders.items():
+        shutil.move(folder, tmp_path / f"backup-of-{store}")
+        farm.restart(store)
+    farm.restart("coordinator-0")
+    assert "Data is LOST" in refusal(*ready)
+    for store, folder in folders.items():
+        farm.kill(store)
+        shutil.rmtree(folder, ignore_errors=True)
+        shutil.move(tmp_path / f"backup-of-{store}", folder)
+        farm.restart(store)
+    succeeds(*ready)
+    farm.check(scan)

@@ -34,6 +34,8 @@ def archive(farm, scan):
 def archived(farm, scan):
     assert archive(farm, scan).status_code == 200
     eventually(lambda: farm.status(scan)["archive"] == "done" and not blobs_on(farm))
+    # The stores are also empty just before the manifest passes through one, on its way to the archive.
+    eventually(lambda: not farm.cluster()["audits_pending"] and not blobs_on(farm))
 
 
 def restart_with(farm, name, change):

@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 
+import h5py
 import pytest
 
 from checker.lab.copies import copies_in
@@ -13,7 +14,8 @@ from tests.system import test_tombstones
 from tests.system.commands import slicefarm, succeeds
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import Scan, random_scan
-from tests.system.test_drains import urls_of
+from tests.system.test_archive_faults import unmounted
+from tests.system.test_drains import drain, urls_of
 from tests.system.test_rebuilding import lose_ledger, running, told_of
 from tests.system.test_retention import archive, archived
 from tests.waiting import eventually
@@ -140,6 +142,10 @@ def test_a_scan_of_an_earlier_release_is_declared_by_an_audit_and_returns_althou
         assert had == second.name
         assert farm.status(measured)["saved_frames"] == 5
         farm.wait(first, "stalled")
+        assert farm.get("/v1/scans/g/early").json()["rerun_of"] == first.name
+        succeeds("export", "g/early", out := tmp_path / "early.h5", "--frames", "--cluster", farm.file)
+        with h5py.File(out) as file:
+            assert file["exchange/data"][0].tobytes() == first.frames["projections"][0].tobytes()
         assert rerun(farm, "g/early", "again").ok
         eventually(lambda: farm.get("/v1/scans/g/again").json()["state"] == "complete")
         assert farm.slice("g/again", 1).tobytes() == farm.slice("g/early", 1).tobytes()
@@ -193,6 +199,52 @@ def test_a_rebuild_knows_a_frame_whose_rival_lies_only_on_stores_that_were_down(
             farm.kill(store)
     lose_ledger(folder, None)
     with test_tombstones.running(folder, stores=len(stores)) as farm:
+        assert rebuild(farm)["left"] == {}
+        assert farm.get(path).content == scan.frames["flats"][0].tobytes()
+
+
+def test_a_rebuild_knows_a_retaken_frame_although_the_store_that_acknowledged_it_was_lost_with_the_ledger(tmp_path):
+    scan = random_scan()
+    with test_tombstones.running(folder := tmp_path / "farm", stores=3) as farm:
+        farm.open(scan)
+        (first,), farm.ingest = urls_of(farm, "store-0"), urls_of(farm, "store-1")
+        for node in ("coordinator-0", "store-1", "store-2"):
+            farm.kill(node)
+        path = f"{scan_path(scan.name)}/flats/0"
+        assert farm.http.put(first + path, scan.frames["flats"][1].tobytes()).status_code == 503
+        eventually(lambda: any(copy.name.startswith("flats.0.") for copy in copies_in(folder / "store-0")))
+        farm.kill("store-0")
+        for store in ("store-1", "store-2"):
+            farm.restart(store)
+        assert farm.put(scan, "flats", 0).ok
+    lose_ledger(folder, None)
+    shutil.rmtree(folder / "store-1")
+    with test_tombstones.running(folder, stores=3) as farm:
+        assert rebuild(farm)["left"] == {}
+        assert farm.get(path).content == scan.frames["flats"][0].tobytes()
+
+
+def test_a_rebuild_knows_a_retaken_frame_although_both_stores_with_its_receipt_have_been_drained(tmp_path):
+    scan, first_two = random_scan(), ["store-1", "store-2"]
+    with test_tombstones.running(folder := tmp_path / "farm", stores=5) as farm:
+        farm.open(scan)
+        (first,), farm.ingest = urls_of(farm, "store-0"), urls_of(farm, "store-1")
+        for node in ("coordinator-0", *first_two, "store-3", "store-4"):
+            farm.kill(node)
+        path = f"{scan_path(scan.name)}/flats/0"
+        assert farm.http.put(first + path, scan.frames["flats"][1].tobytes()).status_code == 503
+        eventually(lambda: any(copy.name.startswith("flats.0.") for copy in copies_in(folder / "store-0")))
+        farm.kill("store-0")
+        for store in first_two:
+            farm.restart(store)
+        assert farm.put(scan, "flats", 0).ok
+        for node in ("store-3", "store-4", "coordinator-0"):
+            farm.restart(node)
+        drain(farm, *first_two)
+    lose_ledger(folder, None)
+    for store in first_two:
+        shutil.rmtree(folder / store)
+    with test_tombstones.running(folder, stores=5) as farm:
         assert rebuild(farm)["left"] == {}
         assert farm.get(path).content == scan.frames["flats"][0].tobytes()
 
@@ -383,6 +435,33 @@ def test_a_rerun_that_had_completed_is_never_called_cancelled(tmp_path, is_delet
     assert "scan_cancelled" not in (folder / "logs/coordinator-0.log").read_text()
 
 
+def test_a_rebuild_without_its_archive_cancels_no_rerun_of_a_deleted_series(tmp_path):
+    path = scan_path((series := many.random_series(24)).name)
+    again = Scan("tests/again", series.settings, series.frames)
+    with running(folder := tmp_path / "farm", 1) as farm:
+        farm.begin_archive(folder / "archive")
+        many.begin(farm, series)
+        many.send(farm, series, range(14))
+        assert farm.ask("PUT", f"{path}/reruns/again", json={"deadline_s": 3000}).ok
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        many.send(farm, series, range(14, 24))
+        assert many.finish(farm, series, 24).ok
+        farm.wait(again)
+        assert archive(farm, again).ok
+        eventually(lambda: farm.status(again)["archive"] == "done")
+        test_tombstones.delete(farm, series)
+    lose_ledger(folder, backup)
+    with running(folder, 1) as farm:
+        with unmounted(folder / "archive"):
+            assert slicefarm("rebuild", "--cluster", farm.file).returncode == 1
+            assert farm.status(again)["state"] not in ("cancelled", "failed")
+        rebuild(farm)
+        assert farm.status(again)["state"] == "complete"
+        farm.check(many.volume(again, 1))
+        assert problem_code(farm.ask("GET", path), 410) == "deleted"
+    assert "scan_cancelled" not in (folder / "logs/coordinator-0.log").read_text()
+
+
 def test_a_scan_that_is_found_in_the_archive_keeps_its_tail(tmp_path):
     scan = random_scan()
     with running(folder := tmp_path / "farm", 1) as farm:
@@ -447,3 +526,19 @@ def test_a_rerun_leaves_its_sources_manifest_on_the_same_stores(tmp_path):
             assert rerun(farm, scan.name, name).ok
             assert farm.get(f"/v1/scans/tests/{name}?wait=25").ok
             assert before & (before := holders(scan_id))  # A slow store is passed over.
+
+
+def test_a_mixed_series_that_is_still_sending_stays_stopped_after_a_rebuild(tmp_path):
+    series = many.random_series(24)
+    with test_tombstones.running(folder := tmp_path / "farm", stores=2, stall_after_s=600) as farm:
+        many.begin(farm, series)
+        many.send(farm, series, range(6))
+        assert farm.declare(series).ok
+        for index in range(3):
+            assert farm.put(series, "projections", index, series.frames["projections"][9].tobytes()).status_code == 409
+        many.send(farm, series, range(6, 9))
+        eventually(lambda: sum(copy.name.startswith("declaration.1.") for copy in sidecars_in(folder)) == 2)
+    lose_ledger(folder, None)
+    with test_tombstones.running(folder, stores=2, stall_after_s=600) as farm:
+        rebuild(farm)
+        assert "two acquisitions" in str(farm.status(series)["warnings"])

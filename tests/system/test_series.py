@@ -63,6 +63,27 @@ def finish(farm, series, projections):
     return farm.ask("POST", f"{scan_path(series.name)}/finish", json={"projections": projections})
 
 
+def test_the_client_waits_for_a_first_latest_volume_while_there_is_hope(farm):
+    with Client.from_file(farm.file) as client, ThreadPoolExecutor() as pool:
+        begin(farm, series := random_series(12, stride=12))
+        latest = volume_name(series.name, "latest")
+        calls = [pool.submit(call, latest, wait_s=120) for call in (client.volume, client.wait)]
+        with pytest.raises(Problem, match="No volume is final"):
+            client.volume(latest, wait_s=1.5)
+        send(farm, series, range(12))
+        assert np.array_equal(calls[0].result(), client.volume(first := volume_name(series.name, 0)))
+        assert (calls[1].result().name, calls[1].result().state) == (first, "complete")
+        begin(farm, empty := random_series(12))
+        send(farm, empty, range(5))
+        assert finish(farm, empty, 5).ok
+        with pytest.raises(Problem, match="the series is complete"):
+            client.wait(volume_name(empty.name, "latest"))
+        begin(farm, cancelled := random_series(12))
+        client.cancel(cancelled.name)
+        with pytest.raises(Problem, match="cancelled"):
+            client.volume(volume_name(cancelled.name, "latest"))
+
+
 def test_a_late_frame_holds_up_only_its_volumes_through_a_stall_and_a_takeover(start_farm):
     farm, series = start_farm(stall_after_s=1.0), random_series(100, stride=8)
     begin(farm, series)

@@ -84,3 +84,27 @@ def test_submit_sends_nothing_in_a_dry_run(farm, tmp_path):
     ran = slicefarm("submit", file, "--cluster", farm.file, "--scan", scan.name, "--trust-angles", "--dry-run")
     assert (ran.returncode, "would be accepted, with an expected tail of" in ran.stdout) == (0, True), ran.stderr
     assert problem_code(farm.ask("GET", scan_path(scan.name)), 404) == "unknown_scan"
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+def test_the_tail_counts_a_pause_of_the_ledger_unless_the_slices_could_be_read_before_it(start_farm, is_published):
+    farm = start_farm(workers=1)
+    farm.open(scan := random_scan(fps=0.01, deadline_s=10))
+    farm.send(scan, scan.slots[:-1])
+    sent_at = time.monotonic()
+    if is_published:
+        farm.send(scan, scan.slots[-1:])
+        farm.wait(scan)
+    else:
+        farm.signal("worker-0", signal.SIGSTOP)
+        farm.send(scan, scan.slots[-1:])
+    farm.signal("ledger-0", signal.SIGSTOP)
+    before_s = time.monotonic() - sent_at
+    farm.signal("worker-0", signal.SIGCONT)
+    time.sleep(15)
+    farm.signal("ledger-0", signal.SIGCONT)
+    farm.wait(scan)
+    least_s, most_s = (0, before_s) if is_published else (15, time.monotonic() - sent_at)
+    status = farm.status(scan)
+    assert least_s - 0.1 < status["tail_s"] < most_s + 0.1
+    assert status["missed_deadline"] in (status["tail_s"] > 10, None)  # None, if the pause has ended the leader's term.

@@ -81,3 +81,17 @@ def test_a_rebuild_has_the_segments_of_a_deleted_series_erased_from_a_store_that
     with running(folder, stores=2) as farm:
         succeeds("rebuild", "--cluster", farm.file)
         eventually(lambda: not blobs_on(farm), patience_s=30)
+
+
+def test_a_scan_that_was_deleted_after_the_backup_is_not_called_lost_before_the_rebuild(tmp_path):
+    with running(folder := tmp_path / "farm", stores=2) as farm:
+        farm.run(scan := random_scan())
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        delete(farm, scan)
+    lose_ledger(folder, backup)
+    with running(folder, stores=2) as farm:
+        eventually(lambda: farm.cluster()["lost_scans"] or "was deleted after" in farm.get("/v1/scans").text)
+        assert not farm.cluster()["lost_scans"]
+        succeeds("rebuild", "--cluster", farm.file)
+        assert problem_code(farm.ask("GET", scan_path(scan.name)), 410) == "deleted"
+        eventually(lambda: not farm.cluster()["unreachable_scans"])

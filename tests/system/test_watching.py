@@ -219,6 +219,41 @@ def test_a_folder_whose_retake_pauses_is_not_sent_until_that_goes_on(watch, was_
     assert watch.has_exported(path, "rock~2" if was_sent else "rock", *angles)
 
 
+@pytest.mark.parametrize("lost", [writers.ORDER[12:15], [("projections", 0)]])
+def test_a_retake_that_lost_frames_does_not_get_the_old_ones_in_their_places(watch, lost):
+    angles = "--angle-range", 0, 172.8, "--planned", 25
+    take_tiffs(path := watch.folder / "rock", 0, writers.ORDER)
+    assert watch.once(*angles).returncode == 0
+    take_tiffs(path, 1, [frame for frame in writers.ORDER if frame not in lost])
+    mixed = watch.once(*angles)
+    assert mixed.returncode == 1 and "two acquisitions" in mixed.stderr and set(watch.scans()) == {"rock"}
+    take_tiffs(path, 1, writers.ORDER)
+    assert watch.once(*angles).returncode == 0 and watch.has_exported(path, "rock~2", *angles)
+
+
+async def test_a_retake_that_has_not_yet_replaced_its_only_flats_is_not_sent_at_once(watch):
+    async def send(phase):
+        growing = GrowingScan(path, Choices(center=15.5, angle_range=(0, 172.8)), {"projections": 25})
+        return await Unattended(client, f"{watch.group}/rock", growing, Reuse(), 60).send(phase, Needs(rest_s=1e4))
+
+    take_tiffs(path := watch.folder / "rock", 0, writers.ORDER)
+    async with AsyncClient.from_file(watch.farm.file) as client:
+        await client.wait(await send("quiet"), 60)
+        take_tiffs(path, 1, [frame for frame in writers.ORDER if frame[0] != "flats"])
+        assert isinstance(await send("resting"), Needs)
+        take_tiffs(path, 1, writers.ORDER)
+        assert await send("resting") == f"{watch.group}/rock~2"
+
+
+def test_data_files_that_were_copied_around_their_master_are_sent(watch):
+    links = {f"entry/data/data_00000{n}": h5py.ExternalLink(f"rock_data_00000{n}.h5", "data") for n in (1, 2)}
+    for n, part in enumerate(np.split(writers.FRAMES["projections"], [12]), 1):
+        os.utime(write_hdf5(watch.folder / f"rock_data_00000{n}.h5", {"data": part}), (0, 1030 - 10 * n))
+    os.utime(write_hdf5(watch.folder / "rock_master.h5", links), (0, 1015))
+    sent = watch.once("--angle-range", 0, 172.8, "--planned", 25, "--flat-value", 60000)
+    assert sent.returncode == 0 and [*watch.scans().values()] == ["complete"], sent.stderr
+
+
 def test_a_file_whose_retake_pauses_is_not_sent(watch):
     path = watch.write("rock.h5", 0)
     for some, status in (slice(0), 0), (slice(10), 1), (slice(10, None), 0):
@@ -344,6 +379,20 @@ def test_a_scan_that_is_begun_keeps_its_lender(watch, tmp_path, has_one, gets_on
     if has_one:
         assert watch.once("--planned-flats", 4).returncode == 0
     assert watch.scans() == dict.fromkeys(["1", "2", "rock"], "complete")
+
+
+def test_a_whole_scan_keeps_its_lender_although_the_cache_is_lost(watch, tmp_path):
+    path = watch.write("lender.h5", 1).rename(tmp_path / "lender.h5")
+    with h5py.File(path, "r+") as file:
+        file["exchange/data_white"][:] += np.uint16(1)
+    succeeds("submit", path, "--scan", f"{watch.group}/lender", "--center", 15.5, "--cluster", watch.farm.file)
+    watch.write("rock.h5", 2)
+    assert watch.once("--flats-from", f"{watch.group}/lender").returncode == 0
+    shutil.rmtree(tmp_path / "cache")
+    assert watch.once().returncode == 0 and watch.scans().keys() == {"lender", "rock"}
+    shutil.rmtree(tmp_path / "cache")
+    watch.write("rock.h5", 3)
+    assert watch.once().returncode == 0 and "rock~2" in watch.scans()
 
 
 def test_angles_that_come_20_s_after_the_last_frame_are_not_missed(watch):

@@ -16,7 +16,10 @@ from slicefarm.ledger.formats import read_stamp
 from slicefarm.local import cluster
 from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.model.versions import KNOWN
+from tests.system.commands import slicefarm
 from tests.system.farm import scan_path
+from tests.system.test_rebuilding import lose_ledger
+from tests.system.test_reviving import sidecars_in
 from tests.upgrade.test_released_data import assert_holds, reopened
 from tests.upgrade.write_kinds import KINDS, answers, finish, idle, names, scan_of, series_of
 from tests.waiting import eventually
@@ -128,3 +131,17 @@ def test_copies_of_0_5_0_whose_index_is_lost_are_made_again_from_the_other_store
     with reopened(folder) as farm:
         eventually(lambda: wanted <= held())
         assert all(not told["status"]["lost"] for told in all_answers(farm).values())
+
+
+def test_publications_that_0_9_0_gave_of_an_unfinished_series_outlast_the_ledger(tmp_path):
+    shutil.unpack_archive(Path(__file__).with_name("kinds-0.9.0.tar.xz"), folder := tmp_path / "cluster")
+    volumes = json.loads((folder / "answers.json").read_text())[name := "unfinished/series"]["volumes"]
+    with reopened(folder) as farm:
+        eventually(lambda: len({it.name for it in sidecars_in(folder) if "listed" in it.name}) == len(volumes))
+        idle(farm)
+    lose_ledger(folder, None)
+    with reopened(folder) as farm:
+        farm.kill("worker-0")  # So no slice is computed again.
+        slicefarm("rebuild", "--cluster", farm.file)
+        for number, told in volumes.items():
+            assert_holds(answers(farm, f"{name}/volumes/{number}")["publications"], told["publications"])

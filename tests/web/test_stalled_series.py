@@ -1,5 +1,6 @@
 """The page of a series that lacks a frame."""
 
+import numpy as np
 import pytest
 from playwright.sync_api import expect
 
@@ -7,8 +8,8 @@ from tests.system.test_series import begin, random_series, send
 from tests.waiting import eventually
 
 
-def stalled(farm, sent):
-    begin(farm, series := random_series(48))
+def stalled(farm, sent, **settings):
+    begin(farm, series := random_series(48, **settings))
     send(farm, series, sent)
     eventually(lambda: farm.status(series)["saved_frames"] == len(sent) + 4)
     farm.wait(series, "stalled")
@@ -33,3 +34,13 @@ def test_what_is_offered_for_a_volume_that_lacks_a_frame_is_accepted(start_farm,
     series = stalled(farm := start_farm(stall_after_s=1), [index for index in range(48) if index != 17])
     reply = press(show(visitor, farm, series, 1), button)
     assert reply.ok
+
+
+@pytest.mark.parametrize("first", [0, 5])
+def test_the_frame_that_stands_in_is_the_last_of_its_volume_and_says_so(start_farm, visitor, first):
+    sent = [index for index in range(40) if index != first + 11]
+    series = stalled(farm := start_farm(stall_after_s=1), sent, first_projection=first)
+    page = show(visitor, farm, series, 0)
+    expect(page.get_by_text(f"Here is projection {first + 10}, the last of volume 0 that was saved")).to_be_visible()
+    shown = visitor.pixels(page.get_by_label("The last frame"))[..., 0]
+    assert np.corrcoef(shown.ravel(), series.frames["projections"][first + 10].ravel())[0, 1] > 0.999

@@ -37,3 +37,11 @@ def test_all_stages_together_stay_within_the_limit_whatever_the_settings():
     assert budget.sums_bytes + budget.staging_bytes + budget.returning_bytes + reserve_bytes < GB
     assert budget.can_return_more(0) and not budget.can_return_more(4 * 4096**2)
     assert MemoryBudget.of(WorkerSettings(memory_mb=8000), 100 * GB).sums_bytes == 8 * GB
+
+
+def test_forks_take_their_own_heaps_from_a_limit_and_nothing_without_one():
+    settings = WorkerSettings(memory_mb=8000)
+    alone, forked = (MemoryBudget.of(settings, 2 * GB, forks) for forks in (0, 4))
+    assert forked.sums_bytes + forked.returning_bytes + forked.staging_bytes < 0.75 * 2 * GB - 0.3 * GB
+    assert alone.sums_bytes == GB
+    assert MemoryBudget.of(settings, float("inf"), 64) == MemoryBudget.of(settings, float("inf"))

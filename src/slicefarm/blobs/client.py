@@ -197,6 +197,9 @@ class Stores:
         """Their groups and ids, once it has synced those `more`."""
         return await self._call(store, "/revocations", more, set[tuple[str, str]])
 
+    async def keep_receipts(self, store: str, receipts: bytes) -> None:
+        await self._call(store, "/second-receipts", receipts, type(None))
+
     async def find_receipts(self, store: str, sought: set[bytes]) -> set[bytes]:
         return await self._call(store, "/receipts", sought, set[bytes], _LONG_LIST_TIMEOUT_S)
 

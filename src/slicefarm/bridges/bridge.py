@@ -16,13 +16,14 @@ import msgspec
 from slicefarm.bridges.assembly import NOT_HELD, Assembly, Frame, Remark
 from slicefarm.bridges.choices import Choices, require_whole
 from slicefarm.bridges.lenders import PREVIOUS
-from slicefarm.bridges.pixels import Label, Packed
+from slicefarm.bridges.pixels import Label, Packed, UnusableError
 from slicefarm.bridges.report import Report
 from slicefarm.bridges.spool import Spool, open_spool
+from slicefarm.bridges.state import Juncture, Lead
 from slicefarm.bridges.uploader import Uploader
 from slicefarm.client import AsyncClient, Problem
 from slicefarm.model.errors import invalid
-from slicefarm.model.scan import scan_name
+from slicefarm.model.scan import FrameKind, scan_name
 from slicefarm.net.loops import Bell, run_together, wait_until_set
 
 T = TypeVar("T")
@@ -114,6 +115,31 @@ class Intake:
         serial = await buffer.add(labelled, lambda: backlog_bytes() <= buffer.backlog_bytes, self._patience_s())
         self._spool.state.last_sorted = serial or self._spool.state.last_sorted
         return Frame(serial, number, pixels.shape)
+
+    def leave_lead(self, lead: Lead, frames: dict[FrameKind, list[Frame]]) -> None:
+        """For the next start. These frames have just been set aside."""
+        aside = {each.serial: each for each in self.assembly.aside}
+        files = {kind: [aside[it.serial] for it in some if it.serial in aside] for kind, some in frames.items()}
+        self._spool.state.lead = msgspec.structs.replace(lead, frames=files)
+
+    @property
+    def lead_left(self) -> Lead | None:
+        return self._spool.state.lead
+
+    async def take_up_lead(self, now: Juncture | None) -> dict[FrameKind, list[Frame]]:
+        """What the last start left, if nothing has happened since. Its files stay in `aside`."""
+        lead, self._spool.state.lead = self._spool.state.lead, None
+        if not lead or lead.juncture != now:
+            return {}
+        frames = dict[FrameKind, list[Frame]]()
+        for kind, some in lead.frames.items():
+            for aside in some:
+                try:
+                    pixels = await asyncio.to_thread(self._spool.read_aside, aside)
+                    frames.setdefault(kind, []).append(await self.hold(pixels, aside.number))
+                except UnusableError as error:
+                    log.warning("One of the running scan's %s is left out. %s", kind, error)
+        return frames
 
     async def note(self) -> None:
         """Spools the state, after a message that is no frame."""

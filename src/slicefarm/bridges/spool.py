@@ -14,7 +14,7 @@ import tifffile
 
 from slicefarm.bridges.assembly import Aside, Frame
 from slicefarm.bridges.buffer import FrameBuffer, require_room
-from slicefarm.bridges.pixels import Packed, UnusableError
+from slicefarm.bridges.pixels import Packed, Shape, UnusableError
 from slicefarm.bridges.state import State, StateDrafts
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.files import sync_directory, write_file
@@ -158,13 +158,26 @@ class Spool:
             raise UnusableError("its ImageMode is no scan's, and such frames have taken half of the disk's room")
         require_room(self.folder, pixels.shape.size)
         self._live_view_bytes += pixels.shape.size * aside.may_be_live_view
-        file = self.folder / "aside" / aside.folder / f"{aside.number:06}.tiff"
+        file, second = self._files_for(aside)
         file.parent.mkdir(parents=True, exist_ok=True)
-        # Ids can repeat, where they restart.
-        with whole_file(file.with_stem(f"{file.stem}.{aside.serial}") if exists(file) else file) as stream:
+        with whole_file(second if exists(file) else file) as stream:
             tifffile.imwrite(stream, pixels.unpack())
         for folder in file.relative_to(self.folder).parents[1:]:  # The frame's own file is about to go.
             sync_directory(self.folder / folder)
+
+    def read_aside(self, aside: Aside) -> Packed:
+        """Raises an `UnusableError` if someone has removed or spoilt its file."""
+        file, second = self._files_for(aside)
+        try:
+            pixels = tifffile.imread(second if exists(second) else file)
+            return Packed(msgspec.convert([*pixels.shape, pixels.dtype.name], Shape), "", pixels.data.cast("B"))
+        except Exception as error:  # The library raises errors of many types.
+            raise UnusableError(f"{file} cannot be read: {error}") from error
+
+    def _files_for(self, aside: Aside) -> tuple[Path, Path]:
+        """The second is for when the first exists. Ids can repeat, where they restart."""
+        file = self.folder / "aside" / aside.folder / f"{aside.number:06}.tiff"
+        return file, file.with_stem(f"{file.stem}.{aside.serial}")
 
 
 @contextlib.contextmanager

@@ -9,16 +9,41 @@ import logging
 import os
 from itertools import compress
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
-from slicefarm.bridges.assembly import Assembly, Frame
+from slicefarm.bridges.assembly import Aside, Assembly, Frame
 from slicefarm.bridges.frame_files import write_sealed
 from slicefarm.bridges.lenders import Lenders
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.files import read_file
+from slicefarm.model.scan import FrameKind
 
 log = logging.getLogger(__name__)
+
+
+class Juncture(msgspec.Struct, frozen=True):
+    """Two are equal if the camera has taken no frame between them, and tomoscan has begun no scan."""
+
+    group: str
+    latest_frame: tuple[int, float]
+    """Its id and its stamp."""
+    started_s: float | None
+
+    def is_in_run_of(self, other: "Juncture") -> bool:
+        return self == other or bool(self.started_s and self.started_s == other.started_s)
+
+
+class Lead(msgspec.Struct, frozen=True):
+    """The flats and darks of a running scan, which a pvAccess bridge set aside as it stopped."""
+
+    juncture: Juncture
+    frames: dict[FrameKind, list[Aside]]
+    variables: dict[str, Any] = {}
+    """Those of tomoscan that describe the scan, as it read them. None stands for one that was edited."""
+    is_over: bool = False
+    """The camera's latest frame was the last of its kind that the scan takes."""
 
 
 class State(msgspec.Struct):
@@ -37,6 +62,7 @@ class State(msgspec.Struct):
     lenders: Lenders = msgspec.field(default_factory=Lenders)
     previous: dict[str, str] = {}
     """Only in a spool up to 0.7.0: the last scan that was delivered with a `center`, `flats` or `darks`."""
+    lead: Lead | None = None
     generation: int = 0
     """It rises at each start and each sync. Releases up to 0.8.0, which know no drafts, leave it at 0."""
 

@@ -50,7 +50,7 @@ async def export(
     """Write a scan's slices to disk, with its recipe. It follows a running scan. If it is interrupted, run it again."""
     gc.disable()  # Imports leave no garbage, and looking for it takes a fifth of their time.
     from slicefarm.blobs.heap import keep_freed_memory
-    from slicefarm.cli.progress import counter, progress_bars
+    from slicefarm.cli.progress import counter, progress_bars, telling_of_stalls
     from slicefarm.export import Stack, export_frames_async, export_slices_async
 
     gc.enable()
@@ -64,14 +64,17 @@ async def export(
     )
     times = None if volumes is None else _ranges("--volumes", volumes, "FIRST:STOP, such as 10:20", count=1)[0]
     joined = Stack(scans, _numbers("--heights-mm", heights_mm), _numbers("--offsets", offsets), as_given)
-    with progress_bars() as bars:
-        if frames:
-            metadata = await export_frames_async(client, scans[0], out, counter(bars, "Frames written"), volumes=times)
-        else:
-            scan, show = joined if stack else scans[0], counter(bars, "Slices written")
-            metadata = await export_slices_async(
-                client, scan, out, bits, grey_range, show, crop=parts, bin=bin, unit=unit, volumes=times, ngff=ngff
-            )
+    async with telling_of_stalls(client, scans[0]):
+        with progress_bars() as bars:
+            if frames:
+                metadata = await export_frames_async(
+                    client, scans[0], out, counter(bars, "Frames written"), volumes=times
+                )
+            else:
+                scan, show = joined if stack else scans[0], counter(bars, "Slices written")
+                metadata = await export_slices_async(
+                    client, scan, out, bits, grey_range, show, crop=parts, bin=bin, unit=unit, volumes=times, ngff=ngff
+                )
     warn(metadata.warnings)
     what = "the frames" if frames else f"all {metadata.recipe.settings.slices:,} slices"
     what = f"{' x '.join(map(str, region.shape))} voxels" if (region := metadata.request.region) else what

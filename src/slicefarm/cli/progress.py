@@ -1,17 +1,23 @@
-"""Progress bars, which appear only on a terminal."""
+"""Progress bars, which appear only on a terminal, and what a command says while it makes none."""
 
-from collections.abc import Callable
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable
 from typing import TYPE_CHECKING
 
 from rich.console import Console
 from rich.progress import BarColumn, MofNCompleteColumn, Progress, TimeElapsedColumn, TimeRemainingColumn
 
-from slicefarm.model.api import ScanStatus
+from slicefarm.cli.reports import warn
+from slicefarm.model.api import WAITS_FOR_FRAMES, ScanStatus
+from slicefarm.model.errors import Problem
+from slicefarm.model.scan import series_name
+from slicefarm.net.tasks import together
 
 if TYPE_CHECKING:  # `reconstruct` needs no client, whose import takes a tenth of a second.
     from slicefarm.client import AsyncClient
 
-_REFRESH_S = 0.25
+_REFRESH_S, _STALL_REFRESH_S = 0.25, 2.0
 
 
 def progress_bars() -> Progress:
@@ -35,3 +41,24 @@ async def follow(client: "AsyncClient", scan: str, bars: Progress) -> ScanStatus
         show(status.final_slices, status.rows * (status.volumes or 1))
         if status.state == "complete":
             return status
+
+
+@contextlib.asynccontextmanager
+async def telling_of_stalls(client: "AsyncClient", scan: str) -> AsyncIterator[None]:
+    """A re-run waits for as long as the series that it follows is stalled. Each time, this says so."""
+
+    async def look() -> None:
+        told = list[str]()
+        while True:
+            await asyncio.sleep(_STALL_REFRESH_S)
+            with contextlib.suppress(Problem):  # The command meets that itself, if it lasts.
+                if not (status := await client.status(series_name(scan))).rerun_of or status.volumes is None:
+                    return
+                waits = [text for text in status.warnings if text.startswith(WAITS_FOR_FRAMES)]
+                warn(waits if waits != told else ())
+                told = waits
+
+    async with together() as group:
+        looking = group.create_task(look())
+        yield
+        looking.cancel()

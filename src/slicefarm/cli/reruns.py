@@ -59,8 +59,11 @@ async def rerun(
     angles_deg = _listed_angles(angles, angle_units) if angles else None
     chosen = None if rows is None else row_range(rows, (await client.recipe(scan)).detector.rows)
     if angle_range:
+        from slicefarm.client.origins import name_now
+
         made = await client.recipe(scan)
-        original = (await client.recipe(made.origin.scan) if made.origin else made).settings
+        source = await name_now(client, made.origin.scan, made.origin.scan_id) if made.origin else None
+        original = (await client.recipe(source) if source else made).settings
         angles_deg = even_angles(original.angles_deg, original.lost_frames, *angle_range)
     asked = Rerun(
         **recipe,
@@ -165,12 +168,13 @@ def _listed_angles(file: Path, units: str | None) -> tuple[float, ...]:
 
 async def _run_again(client: "AsyncClient", scan: str, name: str, changes: Rerun) -> ScanStatus:
     """Like a file, a re-run has no clock: it can wait for room, and behind live scans."""
-    from slicefarm.cli.progress import follow, progress_bars
+    from slicefarm.cli.progress import follow, progress_bars, telling_of_stalls
     from slicefarm.detector.submission import when_there_is_room
 
     unhurried = msgspec.structs.replace(changes, deadline_s=MAX_DEADLINE_S)
     accepted = await when_there_is_room(lambda: client.rerun(scan, name, unhurried))
-    with progress_bars() as bars:
-        await follow(client, accepted.name, bars)
+    async with telling_of_stalls(client, accepted.name):
+        with progress_bars() as bars:
+            await follow(client, accepted.name, bars)
     warn((done := await client.status(accepted.name)).warnings)
     return done

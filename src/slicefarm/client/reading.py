@@ -69,10 +69,10 @@ class Reading(Scans):
         """
         if isinstance(rows, tuple) and len(rows) == 2:
             raise invalid(f"rows={rows} could mean range{rows}, or only the two rows {list(rows)}. Give one of those.")
-        deadline, status = time.monotonic() + wait_s, await self.status(scan)
+        deadline, scan = time.monotonic() + wait_s, await self.pinned(scan, wait_s)
+        status = await self.status(scan)
         if status.volumes not in (None, 1):
             raise invalid(f"{scan!r} is a series. Use `volumes`, or name one, as in {volume_name(scan, 0)!r}.")
-        scan = status.name if status.volume is not None else scan  # The latest one may change meanwhile.
         chosen = range(status.rows) if rows is None else list(map(operator.index, rows))
         if len(set(chosen).intersection(range(status.rows))) < len(chosen):
             raise invalid(f"The rows of {scan!r} are 0 to {status.rows - 1}. Give only those, and each at most once.")

@@ -22,17 +22,26 @@ _WORD_BITS = 1024
 
 
 class Sender:
-    """A client, from one `open` of a scan until the next. The scan then held `saved` frames."""
+    """A client, from one `open` of a scan until the next. The scan then held `saved` frames.
+
+    With `may_meet_another`, it had been opened before, perhaps for another acquisition.
+    """
 
     def __init__(
-        self, scan: str, settings: ScanSettings, saved: int, is_saved: Callable[[FrameKind, int], Awaitable[bool]]
+        self,
+        scan: str,
+        settings: ScanSettings,
+        saved: int,
+        is_saved: Callable[[FrameKind, int], Awaitable[bool]],
+        may_meet_another: bool = False,
     ) -> None:
         self._scan, self._is_saved = scan, is_saved
         self._acknowledged = Counter[tuple[FrameKind, int]]()
         """A bit for each frame, since a series may have 100 million."""
         self._disputed = set[tuple[FrameKind, int]]()
         """Slots in which another sender has saved other content."""
-        self._untried, self._trying = set(FRAME_KINDS if saved else ()), asyncio.Lock()
+        self._untried = set(FRAME_KINDS if saved or may_meet_another else ())
+        self._trying = asyncio.Lock()
         self._harmless = settings.frames - saved - 1 if 0 < saved < settings.frames else math.inf
         """So many more frames cannot complete the scan."""
         self._hold_s = hold_s(settings)
@@ -71,7 +80,7 @@ class Sender:
 
     async def _send_in_turn(self, kind: FrameKind, index: int, send: _Send) -> None:
         """The first of each kind goes alone. A scan that is taken again is usually refused there, and adds nothing."""
-        if kind in self._untried:
+        if kind in self._untried or self._trying.locked():
             async with self._trying:
                 if kind in self._untried:
                     try:

@@ -114,12 +114,15 @@ class Viewing(Scans):
             rows = sorted([*listed.missing_rows, *(each.row for each in listed.rows)])
             new = (each for each in listed.rows if each.row not in images)
             await all_of(fetch(new, listed.assumed) for _ in range(_OVERVIEW_STREAMS))
-            if len(images) == len(rows) or time.monotonic() >= deadline:
+            is_mixed = len({each.image.shape for each in images.values()}) > 1  # As when the centre has been found.
+            if (len(images) == len(rows) and not is_mixed) or time.monotonic() >= deadline:
                 break
+            if is_mixed:
+                images.clear()
             await asyncio.sleep(POLL_S)
         if not images:
             raise unavailable(f"No store gave a row of the overview of {scan!r}.")
-        shape = statistics.mode(each.image.shape for each in images.values())  # It can change when the centre is found.
+        shape = statistics.mode(each.image.shape for each in images.values())
         images = {row: each for row, each in images.items() if each.image.shape == shape}
         volume = np.stack([images[row].image if row in images else np.full(shape, np.nan, "f4") for row in rows])
         partial = len(images) < len(rows) or any(each.partial for each in images.values())

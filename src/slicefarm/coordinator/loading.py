@@ -46,6 +46,7 @@ from slicefarm.model.records import (
     SILENCES_KEY,
     TOTALS_PREFIX,
     UNKNOWN_PREFIX,
+    UNLISTED_PREFIX,
     Header,
     ScanKeys,
     check_format,
@@ -140,12 +141,13 @@ class Loader:
     async def _read(self) -> Catalog | None:
         """None if the ledger must be upgraded first."""
         ledger = self._ledger
-        active, totals, lost, errands, unknown, others = await asyncio.gather(
+        active, totals, lost, errands, unknown, unlisted, others = await asyncio.gather(
             ledger.read_prefix(ACTIVE_PREFIX),
             ledger.read_prefix(TOTALS_PREFIX),
             ledger.read_prefix(LOST_PREFIX),
             ledger.read_prefix(ERRANDS_PREFIX),
             ledger.read_prefix(UNKNOWN_PREFIX),
+            ledger.read_prefix(UNLISTED_PREFIX),
             read_keys(ledger, _SINGLE_KEYS),
         )
         if FORMAT_KEY in others:
@@ -154,7 +156,7 @@ class Loader:
             found = 2 if await ledger.read_prefix(HEADERS_PREFIX) else FORMAT
         if found < FORMAT or RESCUED_KEY in others:
             return None
-        catalog, headers = Catalog(totals | lost | errands | unknown | others), headers_in(active)
+        catalog, headers = Catalog(totals | lost | errands | unknown | unlisted | others), headers_in(active)
         sources = {
             HEADERS_PREFIX + name for each in headers.values() for name in (each.rerun_of, each.flats_from) if name
         }

@@ -63,10 +63,12 @@ class Written:
     record: Record
     records: dict[str, Record]
     description: dict[str, bytes]
-    """These two are what it holds."""
+    tail_s: float | None
+    """These three are what it holds."""
 
     def is_current(self, scan: Stored) -> bool:
-        return scan.header.on_stores and (self.records, self.description) == (scan.records, description(scan))
+        held = self.records, self.description, self.tail_s
+        return scan.header.on_stores and held == (scan.records, description(scan), scan.header.tail_s)
 
 
 class ManifestWriter:
@@ -190,7 +192,7 @@ class ManifestWriter:
                 await self._write(scan)
 
     async def relabel(self, scan: Stored) -> bool:
-        """Replaces a manifest of an earlier release, from which no ledger could be rebuilt. Returns whether it did."""
+        """Replaces a manifest that lacks its label, as in earlier releases, or its tail. Returns whether it did."""
         if (header := scan.header).is_labelled or not header.manifest:
             return False
         with self._complaints.noting("A scan keeps the manifest of an earlier release for now"):
@@ -215,7 +217,7 @@ class ManifestWriter:
     async def _write_to_stores(self, scan: Stored, within_s: float | None = None) -> Written:
         # An earlier leader may still be dropping the blob that it wrote for these values. So no name is used twice.
         records, described, salt = scan.records.copy(), description(scan), secrets.token_bytes(8)
-        label = self._label(scan)
+        label, tail_s = self._label(scan), scan.header.tail_s
 
         def pack() -> tuple[str, BlobBatch]:
             return pack_manifest(
@@ -234,7 +236,7 @@ class ManifestWriter:
                 holders += await self._put(scan, batch, 1, beside=holders)
         self._farm.fleet.note_writes(scan.id, holders)
         self._only_in_ledger.discard(scan.id)
-        return Written(Record(digest, tuple(holders)), records, described)
+        return Written(Record(digest, tuple(holders)), records, described, tail_s)
 
     async def _put(
         self, scan: Stored, batch: BlobBatch, copies: int, within_s: float | None = None, beside: Sequence[str] = ()

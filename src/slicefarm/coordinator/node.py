@@ -29,6 +29,7 @@ from slicefarm.coordinator.term import IsolatedError, Term
 from slicefarm.coordinator.upkeep.callbacks import keep_asking_for_archive, keep_calling_back
 from slicefarm.coordinator.upkeep.caretaker import Caretaker
 from slicefarm.coordinator.upkeep.clearing import keep_clearing
+from slicefarm.coordinator.upkeep.publications import keep_saving_unlisted
 from slicefarm.coordinator.upkeep.revocations import note_revoked
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import claim_folder
@@ -167,6 +168,7 @@ class _Coordinator:
                 term.keep_looking_at_stalled_scans(),
                 caretaker.run(),
                 keep_clearing(term),
+                keep_saving_unlisted(term),
                 keep_recorded(self._ledger, handshake_of(self._session), use_engine_of),
                 keep_one_for_each(members, members.keys, functools.partial(keep_calling_back, farm, stores)),
                 keep_one_for_each(members, archiving, functools.partial(keep_asking_for_archive, farm, stores)),

@@ -17,7 +17,7 @@ from aiohttp import web
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.health.roll import RollCall
 from slicefarm.ledger.protocol import Status
-from slicefarm.ledger.spares import fit_members
+from slicefarm.ledger.spares import fit_members, slow_members
 from slicefarm.model.changes import Changes
 from slicefarm.model.config import ClusterConfig, Node, node_named
 from slicefarm.model.errors import Problem
@@ -85,8 +85,9 @@ class RollCaller:
             voters = voters or len(config.ledgers)
             syncs_s = {name: status.sync_s for name, status in members.items() if status.sync_s}
             heard = {name for status in members.values() for name in status.hears}
+            slow = slow_members(members)
             self.latest = RollCall(
-                self._name, coordinators, serving, voters, leads, greeted, [*members], syncs_s, heard
+                self._name, coordinators, serving, voters, leads, greeted, [*members], syncs_s, heard, slow
             )
             if farm:
                 farm.roll_called(self.latest)

@@ -17,14 +17,14 @@ from msgspec.structs import replace
 
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import MANIFEST_MISSING, ManifestReader
-from slicefarm.blobs.protocol import Listing
+from slicefarm.blobs.protocol import ArchiveRequest, Listing
 from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.scan_values import UNLOADABLE, build_scan
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.archiving import how_far
 from slicefarm.ledger.client import Ledger
-from slicefarm.model.errors import Problem
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.labels import Label
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record, ScanKeys, blob_name, blob_slot, contents_of
@@ -92,13 +92,33 @@ class Salvage:
     async def labelled(self, scan_id: str, manifest: Record) -> tuple[Label, Stored] | None:
         """The scan as that manifest alone describes it. None if it is damaged, or of an earlier release."""
         try:
-            values = await ManifestReader(self._stores).read(scan_id, manifest, list(manifest.holders) or self._tier())
-            if label := Label.found_in(values):
+            if (values := await self._unless_damaged(scan_id, manifest)) and (label := Label.found_in(values)):
                 header = replace(label.header, archive=None if manifest.holders else "done")
                 return label, await asyncio.to_thread(build_scan, label.name, header, values)
         except Problem as problem:
-            if problem.code not in (MANIFEST_MISSING, UNLOADABLE):
+            if problem.code != UNLOADABLE:
                 raise
+        return None
+
+    async def archive_may_have_manifest(self, header: Header) -> bool:
+        with contextlib.suppress(Problem):
+            if (archived := await self.archived(header)) is not None:
+                found = [await self._unless_damaged(header.id, it) for it in manifests_among({}, archived)]
+                return any([await _is_of(header, values) for values in found if values])
+        return True
+
+    async def _unless_damaged(self, scan_id: str, manifest: Record) -> dict[str, bytes] | None:
+        """A store that cannot read the archive also says that it has no copy. Only a check tells that from damage."""
+        readers = list(manifest.holders) or self._tier()
+        try:
+            return await ManifestReader(self._stores).read(scan_id, manifest, readers)
+        except Problem as problem:
+            if problem.code != MANIFEST_MISSING:
+                raise
+        if not manifest.holders:
+            asked = ArchiveRequest(scan_id, [blob_name(MANIFEST_SLOT, manifest.digest)])
+            if (check := await self._stores.check_archive(readers[0], asked)).forbidden or any(check.copies.values()):
+                raise unavailable(min(check.forbidden.values(), default="The archive could not be read for a moment."))
         return None
 
     async def _any_manifest(

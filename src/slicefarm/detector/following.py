@@ -11,8 +11,10 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 from pathlib import Path
 from typing import TypeVar
 
@@ -25,6 +27,7 @@ from slicefarm.detector.schedule import Frame, frames_of
 from slicefarm.detector.stream import frames_held
 from slicefarm.detector.submission import send_rounds, vet_frames, when_there_is_room
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.paths import is_dir
 from slicefarm.model.scan import MAX_DEADLINE_S, ScanSettings
 from slicefarm.net.loops import wait_until_set
 from slicefarm.net.tasks import together
@@ -32,7 +35,7 @@ from slicefarm.sources.files import FileScan
 from slicefarm.sources.files.comparison import CHANGED, Guard, differences
 from slicefarm.sources.files.contents import listed
 from slicefarm.sources.files.growing import GrowingScan
-from slicefarm.sources.files.settling import overwritten_head, rest_after_s
+from slicefarm.sources.files.settling import overwritten_head, passed_over, rest_after_s
 from slicefarm.sources.files.stamps import stamp_of
 from slicefarm.sources.source import Pixels
 
@@ -44,7 +47,7 @@ _LOOK_S = 0.25
 _TIMED_S = 0.5
 """The writer is watched for this long, to tell the cluster its rate."""
 _TOLD_AFTER_S = 3
-_SPARE_FRAMES, _SPARE_EVERY_S = 4, 12
+_SPARE_FRAMES, _MOST_SPARE_FRAMES, _SPARE_EVERY_S = 4, 24, 12
 """While a file may still get its angles, so many more frames are held, and sent in turn to prevent a stall."""
 _NO_END = "It does not show whether its scan has ended, so it is sent once it stops changing. See --planned."
 _AFRESH = "submit the file under a new name, without --follow"
@@ -58,11 +61,34 @@ def half_retaken(path: Path, evidence: str) -> Problem:
     )
 
 
-def _written_s(source: FileScan) -> list[float]:
-    """Only if each projection has a file of its own. Copies of a few large files end in any order."""
-    paths = [source.frame("projections", index).stack.path for index in range(source.settings.angles)]
-    stamps = map(stamp_of, filter(None, paths)) if len(set(paths)) == len(paths) else ()
-    return [stamp.written_ns / 1e9 for stamp in stamps if stamp]
+def spare_frames(found_s: Iterable[float]) -> int:
+    """From when the latest frames turned whole. Beside a slow writer, some spares are spent before it has ended."""
+    interval_s = min((after - before for before, after in pairwise(found_s)), default=0)
+    return round(_SPARE_FRAMES / max(1 - interval_s / _SPARE_EVERY_S, _SPARE_FRAMES / _MOST_SPARE_FRAMES))
+
+
+def written_s(source: FileScan) -> dict[int, float]:
+    """Of the projections' files, by the projection."""
+    paths = _files_of(source)
+    stamps = {path: stamp_of(path) for path in set(paths) if path}
+    return {index: stamp.written_ns / 1e9 for index, path in enumerate(paths) if path and (stamp := stamps[path])}
+
+
+def _files_of(source: FileScan) -> list[Path | None]:
+    return [source.frame("projections", index).stack.path for index in range(source.settings.angles)]
+
+
+def sign_of_a_retake(path: Path, source: FileScan, is_watched: bool = False) -> str:
+    """Copies of a few large files end in any order. Theirs counts only if their master was written between them.
+
+    A copy can show the weaker signs too. A watcher does without them, since it has the earlier scan's frames to go by.
+    """
+    times_s, own = [*written_s(source).values()], None if is_watched or is_dir(path) else stamp_of(path)
+    head, has_own_files = overwritten_head(times_s), len(set(_files_of(source))) == source.settings.angles
+    if head and (has_own_files or (own and times_s[head] + rest_after_s(0) < own.written_ns / 1e9 <= times_s[0])):
+        return f"its first {head} projections were written after all the others"
+    count = passed_over(times_s) if has_own_files and not is_watched else 0
+    return f"{count} of its projections were written well before the first" * bool(count)
 
 
 class _Stillness:
@@ -85,7 +111,7 @@ class Follower:
     """A writer that changes nothing for `quiet_s` is taken to have ended, or died.
 
     `record` is called with False once a growing scan is open, and with True before the follower itself cancels it.
-    With `keeps_recipe`, a scan that is begun goes on even if it had other flags.
+    If it `is_watched`, a scan that is begun goes on even if it had other flags.
     """
 
     def __init__(
@@ -97,12 +123,13 @@ class Follower:
         quiet_s: float,
         on_progress: Callable[[int, int], object] = lambda done, total: None,
         record: Callable[[bool], Awaitable[object]] = lambda gives_up: asyncio.sleep(0),
-        keeps_recipe: bool = False,
+        is_watched: bool = False,
     ) -> None:
         self._client, self._scan, self._growing, self._reuse = client, scan, growing, reuse
         self._quiet_s, self._on_progress, self._path = quiet_s, on_progress, growing.path
-        self._reader, self._record, self._keeps_recipe = ThreadPoolExecutor(1), record, keeps_recipe
+        self._reader, self._record, self._is_watched = ThreadPoolExecutor(1), record, is_watched
         self._sent = self._frames = 0
+        self._found_last: Frame | None = None
         self._held, self._put_s = list[tuple[Frame, Pixels]](), time.monotonic()
 
     async def run(self) -> ScanSettings:
@@ -165,7 +192,7 @@ class Follower:
 
     async def _join(self, own: ScanSettings, jitters: Mapping[str, float]) -> ScanSettings | None:
         recipe, choices = await self._client.recipe(self._scan), self._growing.choices
-        own = with_recipe_of(recipe, own, choices) if self._keeps_recipe else own
+        own = with_recipe_of(recipe, own, choices) if self._is_watched else own
         for settings in declarations(recipe.settings, own, choices, jitters):
             try:
                 await self._client.open(self._scan, settings)
@@ -188,14 +215,13 @@ class Follower:
         if not is_new:
             await until_quiet(self._client, self._scan)
             saved.update(await saved_frames(self._client, self._scan, settings))
-            await self._send(planned, [frame for frame in own if frame in saved], but=0)
+            await self._send(planned, [frame for frame in own if frame in saved], holds_last=False)
         await self._reuse.send_frames(self._client, self._scan, settings)
         async with together() as tasks:
             is_judged, self._put_s = asyncio.Event(), time.monotonic()
             unsaved = [frame for frame in own if frame not in saved]
             tasks.create_task(self._send_spares(is_judged, but=unsaved[-1:]))
-            held = 1 + _SPARE_FRAMES * self._growing.may_get_theta
-            await self._send(planned, unsaved, but=held)
+            await self._send(planned, unsaved, holds_last=True)
             fault = _RETAKEN if self._growing.is_retaken else await self._judge(declared)
             is_judged.set()
         if fault:
@@ -210,18 +236,18 @@ class Follower:
 
     async def _send_spares(self, is_judged: asyncio.Event, but: list[Frame]) -> None:
         while not is_judged.is_set():
-            spares = [at for at, (frame, _) in enumerate(self._held[:-1]) if frame not in but]
+            spares = [at for at, (frame, _) in enumerate(self._held) if frame not in (*but, self._found_last)]
             if spares and time.monotonic() > self._put_s + _SPARE_EVERY_S:
                 await self._put(*self._held.pop(spares[0]))
             await wait_until_set(is_judged, _LOOK_S)
 
-    async def _send(self, planned: FileScan, frames: list[Frame], but: int) -> None:
-        """Each as it turns whole, `but` for so many of the last, which it holds.
+    async def _send(self, planned: FileScan, frames: list[Frame], holds_last: bool) -> None:
+        """Each as it turns whole. If it `holds_last`, it keeps the last that it finds, and any spare ones.
 
         It then holds the last in the list too. Another follower may find them in another order, but holds that one.
         """
         wanted, still, at_s = dict.fromkeys(frames), _Stillness(), 0.0
-        room = asyncio.Semaphore(frames_held(planned.settings))
+        room, found_s = asyncio.Semaphore(frames_held(planned.settings)), deque[float](maxlen=_SPARE_FRAMES)
         async with together() as sending:
             while wanted and still((len(wanted), self._growing.stamps), at_s) <= self._quiet_s:
                 if self._growing.is_retaken:
@@ -231,7 +257,10 @@ class Follower:
                 try:
                     while found := await self._in_thread(functools.partial(next, whole, None)):
                         del wanted[found[0]]
-                        if len(wanted) < but or (but and found[0] == frames[-1]):
+                        self._found_last = None if wanted else found[0]
+                        found_s.append(time.monotonic())
+                        spares = spare_frames(found_s) * self._growing.may_get_theta
+                        if holds_last and (len(wanted) <= spares or found[0] == frames[-1]):
                             self._held.append(found)
                             continue
                         await room.acquire()
@@ -274,8 +303,8 @@ class Follower:
                 return fault
 
     async def vet(self, source: FileScan) -> None:
-        if count := await asyncio.to_thread(lambda: overwritten_head(_written_s(source))):
-            raise half_retaken(self._path, f"its first {count} projections were written after all the others")
+        if sign := await asyncio.to_thread(sign_of_a_retake, self._path, source, self._is_watched):
+            raise half_retaken(self._path, sign)
         await vet_frames(self._client, source, source.packed, self._reuse, self._growing.choices.trust_angles)
 
     async def _put(self, frame: Frame, pixels: Pixels) -> None:

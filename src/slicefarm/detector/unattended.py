@@ -22,7 +22,7 @@ from msgspec.structs import fields, replace
 from slicefarm.blobs.protocol import Link
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
-from slicefarm.detector.following import Follower, half_retaken
+from slicefarm.detector.following import Follower, half_retaken, written_s
 from slicefarm.detector.joining import lenders_of
 from slicefarm.detector.schedule import Frame, frames_of
 from slicefarm.detector.submission import reuse_for
@@ -121,8 +121,8 @@ class Unattended:
                 if deleted and await self._source_file(scan) in ("", os.path.realpath(self._growing.path)):
                     deleted = None  # This file has had a later scan.
                 for other in earlier if state == _FREE else ():
-                    if ("projections", 0) in (new := await self._new_beginning(guard, other)) and len(new) > 1:
-                        raise half_retaken(self._growing.path, f"it begins with new frames, but ends as {other} does")
+                    if len(new := await self._new_beginning(guard, other)) > 1 and new[-1][0] == "projections":
+                        raise half_retaken(self._growing.path, f"it begins with new frames, but has some of {other}")
                 if state in _UNFINISHED and await self._sends_as_it_began(scan):
                     await self._write_note(scan, " ".join(now._replace(flags="other")))
                     return scan
@@ -135,7 +135,7 @@ class Unattended:
                         await self._write_note(scan, " ".join(now._replace(flags=flags)))
                         return scan
                 elif state in _WHOLE:
-                    if phase != "quiet" and await self._new_beginning(guard, scan):
+                    if phase != "quiet" and await self._may_be_half_retaken(guard, scan):
                         return None
                     earlier.append(scan)
                 if state == "stalled" or (state in _UNFINISHED and not is_its and await self._began(scan)):
@@ -186,7 +186,7 @@ class Unattended:
             reuse = await reuse_for(self._client, scan, self._reuse)
         choices = replace(self._growing.choices, reused=frozenset(reuse.lenders))
         growing = GrowingScan(self._growing.path, choices, self._growing.planned)
-        return Follower(self._client, scan, growing, reuse, self._quiet_s, record=record, keeps_recipe=True)
+        return Follower(self._client, scan, growing, reuse, self._quiet_s, record=record, is_watched=True)
 
     async def _names(self) -> AsyncIterator[tuple[str, str]]:
         for number in itertools.count(1):
@@ -203,7 +203,7 @@ class Unattended:
     async def _is_of(self, guard: Guard, scan: str, state: str, now: _Sent) -> bool:
         """Whether it has all that the file says, and every saved frame has the digest of the file's."""
         recipe, note, source = await self._client.recipe(scan), await self._note(scan), guard.source
-        settings, borrowed = recipe.settings, lenders_of(recipe).lenders if note else {}
+        settings, borrowed = recipe.settings, lenders_of(recipe).lenders if note or state in _WHOLE else {}
         kinds = tuple(kind for kind in reversed(FRAME_KINDS) if self._has_own(source, kind) and kind not in borrowed)
         other = unlike(settings, source.settings, source.jitters).keys() & self._said_by(source.settings, kinds)
         if (then := _Sent.read(note)).writes == now.writes and "angles_deg" not in other:
@@ -246,14 +246,31 @@ class Unattended:
         return said - given(choices).keys() - ({"center"} if self._reuse.center_from else set())
 
     async def _new_beginning(self, guard: Guard, scan: str) -> list[Frame]:
-        """Those of the files' first frames that differ from that scan's, if they still end with its last projection."""
+        """Those of the files' first frames that differ from that scan's, if their last or oldest projection is its."""
         own, theirs = guard.source.settings, (await self._client.recipe(scan)).settings
-        last: Frame = "projections", own.angles - 1
-        if own.angles != theirs.angles or await self._differs(guard, scan, last) or not guard.read(*last).any():
+        if own.angles != theirs.angles:
             return []
-        first: list[Frame] = [*((kind, 0) for kind in FRAME_KINDS), ("projections", 1)]
+        times_s, last = await asyncio.to_thread(written_s, guard.source), own.angles - 1
+        oldest = min(reversed(times_s), key=times_s.__getitem__, default=last)
+        if not any([await self._is_kept(guard, scan, ("projections", index)) for index in {last, oldest}]):
+            return []
+        first: list[Frame] = [*((kind, 0) for kind in FRAME_KINDS), ("projections", 1), ("projections", 2)]
         shared = (frame for frame in first if frame[1] < min(own.count(frame[0]), theirs.count(frame[0])))
         return [frame for frame in shared if await self._differs(guard, scan, frame)]
+
+    async def _may_be_half_retaken(self, guard: Guard, scan: str) -> bool:
+        """A folder with new projections may yet get new flats or darks in the place of that scan's."""
+        own, theirs = guard.source.settings, (await self._client.recipe(scan)).settings
+        for kind in FRAME_KINDS[:2] if await self._differs(guard, scan, ("projections", 0)) else ():
+            if 0 < (count := own.count(kind)) == theirs.count(kind) and kind not in self._reuse.lenders:
+                file = guard.source.frame(kind, count - 1).stack.path
+                is_inside = file and self._growing.path in file.parents
+                if is_inside and await self._is_kept(guard, scan, (kind, count - 1)):
+                    return True
+        return bool(await self._new_beginning(guard, scan))
+
+    async def _is_kept(self, guard: Guard, scan: str, frame: Frame) -> bool:
+        return not await self._differs(guard, scan, frame) and bool(guard.read(*frame).any())
 
     async def _differs(self, guard: Guard, scan: str, frame: Frame) -> bool:
         saved = await self._digest(scan, frame)

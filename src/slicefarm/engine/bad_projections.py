@@ -151,10 +151,21 @@ class Screen:
 
 def verdicts_after(readings: np.ndarray, lines: np.ndarray, longest_run: int) -> np.ndarray:
     """Those of all projections, had each row's line of p been added to them."""
-    width, spare = divmod(lines.shape[1], LINE_PARTS)
-    parts = lines[:, spare // 2 :][:, : width * LINE_PARTS].reshape(-1, LINE_PARTS, width)
     readings = readings.copy()
-    _native.shift_readings(readings, np.cumsum(parts, axis=2)[..., -1] / width)
+    _native.shift_readings(readings, part_means(lines))
+    return verdicts_on(readings, longest_run)
+
+
+def part_means(lines: np.ndarray) -> np.ndarray:
+    """As in a reading, along the last axis."""
+    width, spare = divmod(lines.shape[-1], LINE_PARTS)
+    parts = lines[..., spare // 2 :][..., : width * LINE_PARTS].reshape(*lines.shape[:-1], LINE_PARTS, width)
+    return np.asarray(np.cumsum(parts, axis=-1)[..., -1] / width)
+
+
+def verdicts_on(readings: np.ndarray, longest_run: int) -> np.ndarray:
+    """Those that a sum gives all its projections."""
+    readings = readings.copy()
     opening, others = np.split(readings, [opening_of(len(readings))])
     histories = judge_opening(opening, longest_run)
     histories["anchor"] = 0

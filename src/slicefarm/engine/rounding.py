@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.engine import _native
+from slicefarm.model.processing import DEFAULT_TOLERANCE
 
 _STEPS = (3.85, 3.4, 1.9)
 """In units of the allowed RMS change. Errors that are spread evenly over the circle allow the first, those spread over
@@ -18,6 +19,8 @@ _MOST_STEPS = 1 << 21
 _ROUGH, _FINEST_SHARE = 1e-2, 0.1
 """A slice whose noise is less than the first, as a share of its RMS, uses that much less of its tolerance. So the
 default is lost in the noise, a hundred times over, or else it is below the engine's own error."""
+_OF_THE_NOISE, _LEAST_SHARE = 1 / 40, 0.01
+"""The default changes a slice by at most this share of its photon noise, if that is known and is not next to none."""
 _PIXELS_A_SAMPLE, _MOST_SAMPLES = 8, 1000
 _MARGIN = 0.999
 """The bounds hold even for somebody who checks them in single precision."""
@@ -47,11 +50,12 @@ class Coded(NamedTuple):
     """Decodes it once more."""
 
 
-def rounded(image: NDArray[np.float32], tolerance: float, coded: Coded | None = None) -> Rounded:
+def rounded(image: NDArray[np.float32], tolerance: float, coded: Coded | None = None, noise: float = 0) -> Rounded:
     """With the coarsest step whose measured change keeps both bounds, or else not at all.
 
     A `coded` image is rounded in place. If too little of its tolerance is left, that is taken of the RMS that was
-    coded, of which much has then cancelled in the slice.
+    coded, of which much has then cancelled in the slice. The RMS of its photon `noise` may ask for a finer step, but
+    never leaves it unrounded, since that would cost a row its sectors.
     """
     if not tolerance:
         return Rounded(image, 0)
@@ -64,6 +68,11 @@ def rounded(image: NDArray[np.float32], tolerance: float, coded: Coded | None = 
         if earlier > _MOST_SPENT * allowed * allowed:
             allowed = allowed_change(tolerance, max(rms, min(coded.rms, 1.2 * spent / tolerance)), roughness)
         allowed = math.sqrt(max(0, allowed * allowed - earlier))
+    quiet = change_lost_in(noise, tolerance, rms)
+    quiet = math.sqrt(max(quiet * quiet - coded.spent * coded.spent, quiet * quiet / 4)) if coded else quiet
+    if quiet < allowed:
+        finest = max(float(image.max()), -float(image.min())) / (_MARGIN * _STEPS[-1] * _MOST_STEPS)
+        allowed = min(allowed, max(quiet, finest))
     result = image if coded else np.empty_like(image)
     for factor in _STEPS:
         if not _SMALLEST_STEP < factor * allowed < _LARGEST_STEP:
@@ -77,6 +86,11 @@ def rounded(image: NDArray[np.float32], tolerance: float, coded: Coded | None = 
         if not most_steps < _MOST_STEPS:
             break
     return Rounded(image, 0)
+
+
+def change_lost_in(noise: float, tolerance: float, rms: float) -> float:
+    """A noise of 0 is unknown, and sets no limit."""
+    return tolerance * max(_OF_THE_NOISE * noise / DEFAULT_TOLERANCE, _LEAST_SHARE * rms) if noise > 0 else math.inf
 
 
 def allowed_change(tolerance: float, rms: float, roughness: float) -> float:

@@ -17,11 +17,12 @@ from slicefarm.engine.plan import Plan, plan_for
 from slicefarm.engine.ramp import response
 from slicefarm.engine.rings import PARTS, SPLITS, Stripes, exp
 from slicefarm.engine.rounding import Rounded, rounded
+from slicefarm.engine.sectors.noise import Noise, rounds_by_noise
 from slicefarm.engine.summing import LateLines, Summing, View, equal_runs
 from slicefarm.engine.sums_memory import aligned
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.unseen_rays import STEP_PIXELS, UnseenRays
-from slicefarm.engine.verdicts import READING
+from slicefarm.engine.verdicts import GOOD, READING
 from slicefarm.model import sectors
 from slicefarm.model.engines import AsIn08
 from slicefarm.model.errors import invalid
@@ -48,9 +49,14 @@ class RunningSum(Summing):
         self._late_flats *= sectors.has_linear_flats(settings)
         floats = floats_per_sum(self._settings.slice_columns)
         self._sums = threads.memory.zeros(self._count * floats).reshape(self._count, floats)
+        self._noise = Noise() if rounds_by_noise(self._settings) else None
+        self._noise_rms = np.zeros(self._count)
 
     def _arrange(self, views: list[View], flats: np.ndarray) -> list[Plan]:
         settings, columns = self._settings, self._settings.columns
+        if self._noise:
+            good = self._verdicts["flats"] == GOOD
+            self._noise.watch_flats(flats[:, self._own], self._deciding.part(self._own), good)
         self._plans: list[Plan] = []
         self._off_middle: list[tuple[slice, Drift, UnseenRays | None, np.ndarray]] = []
         """Sums of one centre and one span, with what watches them and their filter's response."""
@@ -88,7 +94,7 @@ class RunningSum(Summing):
         """The slice with its step, once every frame is in."""
         if row in self.hopeless_rows():
             raise invalid(f"The closing flats change too much of row {row}. Sum it again, with all flats first.")
-        return rounded(self._invert(row), self._settings.tolerance)
+        return rounded(self._invert(row), self._settings.tolerance, noise=float(self._noise_rms[row]))
 
     def preview(self, row: int) -> tuple[np.ndarray, int]:
         """The slice so far, unrounded, and the number of projections in it."""
@@ -132,6 +138,10 @@ class RunningSum(Summing):
             counted = self._screen.counted() * change.shares[:, None]
             self._spread_gain(field.gain * 0 + self._of_sums(change.factors), counted)
         self._finish_off_middle(field)
+        if self._noise:
+            weights = [math.fsum(plan.weights * plan.weights) for plan in self._plans]
+            levels = self._noise.levels(self._screen.good, self._settings, 1, self._decay)
+            self._noise_rms = np.sqrt(levels[1] * weights) * self._resampler.scale
 
     def _projections_of(self, late: LateLines) -> Iterator[Lines]:
         """The shares are evenly spaced, so each projection is the one before it times a fixed line."""
@@ -148,6 +158,8 @@ class RunningSum(Summing):
             yield Lines(frames, first, field, late.counted[first:][:step])
 
     def _watch(self, raw: np.ndarray, frames: np.ndarray, field: FlatField) -> None:
+        if self._noise:
+            self._noise.watch(self._summed, raw[:, self._own], self._deciding.part(self._own))
         frames = np.broadcast_to(frames, (len(frames), *field.gain.shape))
         for sums, drift, unseen, _ in self._off_middle:
             step = max(1, STEP_PIXELS // field.gain[sums].size)

@@ -20,6 +20,8 @@ from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.model.sectors import has_linear_flats, in_sectors, late_flats
 from slicefarm.model.selection import runs_of
 
+_KEPT_RUNS = 16
+
 
 def find_centers(settings: ScanSettings, read_band: ReadBand, sweep: Sweep | None) -> CenterSearch:
     """Each tilt of a sweep gets the centre that a whole reconstruction with it would.
@@ -29,6 +31,7 @@ def find_centers(settings: ScanSettings, read_band: ReadBand, sweep: Sweep | Non
     if not (sweep and sweep.moves_center):
         return find_center(settings, read_band)
     found, refusals = dict[float, CenterSearch](), dict[float, Problem]()
+    read_band = _reading_runs_once(read_band)
     for tilt in dict.fromkeys(sweep.values):
         try:
             search = find_center(tilted := replace(settings, tilt_deg=tilt), read_band)
@@ -47,6 +50,17 @@ def find_centers(settings: ScanSettings, read_band: ReadBand, sweep: Sweep | Non
             f"No centre was found with the tilts {tilts}, so they have that of the nearest other. {CHECK_THE_CENTER}"
         )
     return replace(widest, doubt=doubt, by_value=centers)
+
+
+def _reading_runs_once(read_band: ReadBand) -> ReadBand:
+    """A search that meets blocked views reads one block of all projections, in runs. Each tilt needs the same ones."""
+    once = functools.lru_cache(_KEPT_RUNS)(lambda frames, rows: read_band("projections", list(frames), rows))
+
+    def read(kind: FrameKind, frames: Sequence[int], rows: range) -> np.ndarray:
+        is_run = kind == "projections" and len(runs_of(frames)) == 1
+        return once(tuple(frames), rows) if is_run else read_band(kind, frames, rows)
+
+    return read
 
 
 class Sums:

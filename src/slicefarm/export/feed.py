@@ -7,6 +7,7 @@ import asyncio
 import functools
 import math
 import mmap
+import operator
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
@@ -130,7 +131,7 @@ async def volumes_of(client: AsyncClient, scan: str, wanted: slice) -> tuple[int
     first, stop = wanted.start or 0, (status.volumes or 0) if wanted.stop is None else wanted.stop
     if wanted.step is not None or not 0 <= first < stop <= (status.volumes or 0):
         raise invalid(f"The volumes are {first}:{stop}, but must hold some of 0:{status.volumes}, and nothing else.")
-    return first, stop
+    return operator.index(first), operator.index(stop)
 
 
 async def fresh_status(client: AsyncClient, scan: str) -> ScanStatus:

@@ -4,33 +4,48 @@ import asyncio
 import contextlib
 import functools
 import itertools
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import Bytes
 from slicefarm.client import AsyncClient
+from slicefarm.client.origins import name_now
 from slicefarm.client.volumes import POLL_S
 from slicefarm.export.draft import Draft, drafting, unchanged
 from slicefarm.export.feed import fresh_status, volumes_of
 from slicefarm.export.formats import format_of
 from slicefarm.export.formats.hdf5 import Hdf5, write_metadata
-from slicefarm.export.metadata import INCOMPLETE, Metadata, OnProgress, Request, metadata_of, unwatched
+from slicefarm.export.metadata import INCOMPLETE, Metadata, OnProgress, Request, first_row_of, metadata_of, unwatched
 from slicefarm.export.pieces import Piece, Receipt, write_piece
 from slicefarm.model.api import ScanStatus
+from slicefarm.model.blanks import SKIPPED_KINDS
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.incomplete import with_references_as
+from slicefarm.model.joining import MAY_BE_MIXED, MIXED
+from slicefarm.model.metadata import FIRST_ROW, joined
 from slicefarm.model.scan import FRAME_KINDS, MAX_NOTES, FrameKind, ScanSettings, series_name, volume_name
 from slicefarm.model.series import counted_within
 from slicefarm.net.tasks import all_of
-from slicefarm.sources.dxchange import FLAT_VALUE, MAX_STORED_FRAMES, lay_out_dxchange
+from slicefarm.sources.dxchange import FLAT_VALUE, MAX_STORED_FRAMES, lay_out_dxchange, record_settings
 from slicefarm.sources.hdf5_output import hdf5_in
 
 _ASKED_AT_ONCE = 16
+
+
+@dataclass
+class _Zeros:
+    """Which frames of zeros the file of some rows has got. The cluster skips only those that are zeros in all rows."""
+
+    in_all_rows: bool = False
+    in_these_rows_only: bool = False
 
 
 async def export_frames_async(
@@ -60,11 +75,11 @@ async def export_frames_async(
         raise invalid(f"{scan} is a sweep, which has no one recipe to record. Export the frames of {origin.scan}.")
     if origin and recipe.settings.margin_rows and recipe.settings.rows < origin.rows:
         raise invalid(f"{scan} is made from more rows than its own. Export those of {origin.scan}.")
-    owner = origin.scan if origin else own
-    lender = origin and origin.lender
+    owner = await name_now(client, origin.scan, origin.scan_id) if origin else own
+    lender = await name_now(client, origin.lender, origin.lender_id) if origin and origin.lender else None
     whole = (await client.recipe(owner)).settings
     if lender:
-        await client.status(lender)  # It may be deleted.
+        await client.status(lender)  # It may be gone.
         whole = whole.changed(recipe.settings.lending("flats") | recipe.settings.lending("darks"))
     missing = left_out = (await client.recipe(own)).missing_frames
     if span:
@@ -93,13 +108,15 @@ async def export_frames_async(
     else:
         places = [index - (span.start if span else 0) for index in lacking.get("projections", ())]
         settings = _as_saved(recipe.settings, lacking | {"projections": places})
+    doubts = [MAY_BE_MIXED] * (MIXED in recipe.warnings) + recipe.center_doubts
     settings = replace(
-        settings,
-        lost_frames=lost,
-        notes=tuple(dict.fromkeys([*marks, *recipe.center_doubts, *settings.notes]))[:MAX_NOTES],
+        settings, lost_frames=lost, notes=tuple(dict.fromkeys([*marks, *doubts, *settings.notes]))[:MAX_NOTES]
     )
-    if origin and settings.rows < origin.rows:
-        settings = replace(settings, keep_blanks=True)
+    if recipe.first_slice:
+        with contextlib.suppress(Problem):  # The metadata may be full.
+            settings = replace(settings, metadata=joined(settings.metadata, {FIRST_ROW: first_row_of(recipe)}))
+    is_cut = bool(origin and settings.rows < origin.rows and not settings.keep_blanks)
+    zeros_seen = _Zeros()
     rows = slice(first := recipe.first_slice * settings.bin, first + settings.rows)
     done = itertools.count(1)
     receipts: list[Receipt] = []
@@ -115,10 +132,16 @@ async def export_frames_async(
                 receipts.append(await asyncio.wrap_future(thread.submit(write_piece, draft.root, zeros)))
             holder = lender if lender and kind != "projections" else owner
             with contextlib.closing(client.fetcher(holder, kind, whole.frame_bytes)) as fetcher:
-                write = functools.partial(_write, draft.root, whole, rows, offsets, receipts)
+                seen = zeros_seen if is_cut and kind in SKIPPED_KINDS else None
+                write = functools.partial(_write, draft.root, whole, rows, offsets, receipts, seen)
                 await fetcher.fetch(offsets, write, lambda: on_progress(next(done), settings.frames))
+        if is_cut and not (settings.is_series and zeros_seen.in_all_rows):  # A series' settings lack those skips.
+            settings = replace(settings, keep_blanks=True)
+        elif zeros_seen.in_these_rows_only:
+            both = f"Some frames of {scan} are all zeros, and others only in its rows. Its file could not tell which."
+            raise invalid(f"{both} Export the frames of {owner}.")
         metadata = metadata_of(request, recipe, receipts, warnings=marks)
-        await asyncio.wrap_future(thread.submit(_finish, draft, metadata))
+        await asyncio.wrap_future(thread.submit(_finish, draft, settings, metadata))
     return metadata
 
 
@@ -134,16 +157,41 @@ async def _wanted(
     while (status := await fresh_status(client, last)).state in ("acquiring", "reconstructing"):
         on_progress(0, status.frames)
         await asyncio.sleep(POLL_S)
-    if not (series := (await client.recipe(own)).settings).is_series:
+    if not (series := (recipe := await client.recipe(own)).settings).is_series:
         return status, own, None
     if status.volume is not None:
         first, end = (series.windowing.projections_of(k) for k in ((chosen or [status.volume])[0], status.volume))
         span = range(first.start, end.stop)
+    elif status.state == "complete" and status.projections is None:  # A re-run that ended before its series did.
+        return await _wanted(client, scan, slice(0, status.volumes), on_progress)
     elif not (span := range(status.projections or 0)):
         raise invalid(f"{scan} is {status.state}, and was never finished. Name some of its volumes with --volumes.")
     if len(span) > MAX_STORED_FRAMES:
         raise invalid(f"That is {len(span):,} projections, and a file may have {MAX_STORED_FRAMES:,}. Give --volumes.")
+    owner = await name_now(client, recipe.origin.scan, recipe.origin.scan_id) if recipe.origin else own
+    for volume in chosen[:-1] if chosen else ():
+        while {(await client.status(name)).state for name in (volume_name(scan, volume), owner)} == {"acquiring"}:
+            await asyncio.sleep(POLL_S)
+        window, after = (series.windowing.projections_of(volume + step) for step in (0, 1))
+        await _await_saved(client, owner, range(window.stop, after.start))
     return status, own, span
+
+
+async def _await_saved(client: AsyncClient, series: str, projections: Sequence[int]) -> None:
+    """For those between two windows, which no volume waits for. It gives up once the series stalls or ends."""
+    while projections and (await client.status(series)).state == "acquiring":
+        if projections := await _unsaved(client, series, projections):
+            await asyncio.sleep(POLL_S)
+
+
+async def _unsaved(client: AsyncClient, series: str, projections: Sequence[int]) -> list[int]:
+    unasked, missing = iter(projections), list[int]()
+
+    async def ask() -> None:
+        missing.extend([index for index in unasked if not await client.is_saved(series, "projections", index)])
+
+    await all_of(ask() for _ in range(_ASKED_AT_ONCE))
+    return missing
 
 
 async def _never_came(client: AsyncClient, series: str, span: range) -> dict[FrameKind, list[int]]:
@@ -155,12 +203,7 @@ async def _never_came(client: AsyncClient, series: str, span: range) -> dict[Fra
     missing = [index for index in listed if index in span]
     lists_all = status.saved_frames + sum(map(len, status.missing_frames.values())) == status.frames
     if not lists_all and (listed or not await client.is_saved(series, "projections", span[-1])):
-        unlisted = iter(range(max(span.start, max(listed, default=-1) + 1), span.stop))
-
-        async def ask() -> None:
-            missing.extend([index for index in unlisted if not await client.is_saved(series, "projections", index)])
-
-        await all_of(ask() for _ in range(_ASKED_AT_ONCE))
+        missing += await _unsaved(client, series, range(max(span.start, max(listed, default=-1) + 1), span.stop))
     return status.missing_frames | {"projections": missing}
 
 
@@ -202,8 +245,9 @@ def _lay_out(draft: Draft, settings: ScanSettings, lacks_flats: bool) -> dict[Fr
         return offsets
 
 
-def _finish(draft: Draft, metadata: Metadata) -> None:
+def _finish(draft: Draft, settings: ScanSettings, metadata: Metadata) -> None:
     with draft.root.open("r+b") as stream, hdf5_in(stream, "r+") as file:
+        record_settings(file, settings)
         write_metadata(file, metadata)
     draft.finish()
 
@@ -214,6 +258,7 @@ def _write(
     rows: slice,
     offsets: dict[int, int],
     receipts: list[Receipt],
+    zeros: _Zeros | None,
     index: int,
     name: str,
     blob: Bytes,
@@ -221,4 +266,9 @@ def _write(
     read_at, row_bytes = blob_format.in_memory(blob), whole.frame_bytes // whole.rows
     pixels = memoryview(b"".join(blob_format.unpack(name, read_at, blob_format.read_index(name, read_at))))
     band = pixels[rows.start * row_bytes : rows.stop * row_bytes]
+    if zeros and not np.frombuffer(band, np.uint8).any():
+        if np.frombuffer(pixels, np.uint8).any():
+            zeros.in_these_rows_only = True
+        else:
+            zeros.in_all_rows = True
     receipts.append(write_piece(file, Piece("", [band], offsets[index])))

@@ -7,9 +7,9 @@ import msgspec
 
 from slicefarm.export.pieces import Receipt, checksum_of
 from slicefarm.export.region import Region
-from slicefarm.model.metadata import ScanMetadata
+from slicefarm.model.metadata import FIRST_ROW, ScanMetadata
 from slicefarm.model.recipe import INCOMPLETE as INCOMPLETE
-from slicefarm.model.recipe import Recipe, incomplete_first
+from slicefarm.model.recipe import SOFTWARE, Recipe, incomplete_first
 
 GreyRange = tuple[float, float]
 """The attenuations that 8-bit or 16-bit output shows as its lowest and its highest level."""
@@ -87,6 +87,20 @@ class Metadata(msgspec.Struct, frozen=True, kw_only=True):
     recipe: Recipe
     checksum: str | None = None
     """Of the stored pixels. The exports of 0.7.0 and earlier have none."""
+    exported_by: str | None = None
+    """The release that wrote it, from 0.10.0 on. The recipe names the one that made the slices."""
+
+    @property
+    def is_outdated(self) -> bool:
+        """Up to 0.9.0, a stack blended unlit rows, and a series' frames did not record its windows."""
+        is_of_windows = self.request.content == "frames" and self.recipe.settings.is_series
+        return not self.exported_by and (is_of_windows or bool(self.request.stack))
+
+
+def first_row_of(recipe: Recipe) -> int:
+    """On the detector whose height the stage gives, also if the scan is from a file of some of its rows."""
+    cut = (recipe.settings.metadata or {}).get(FIRST_ROW)
+    return recipe.first_slice * recipe.settings.bin + (cut if isinstance(cut, int) else 0)
 
 
 def metadata_of(
@@ -109,4 +123,5 @@ def metadata_of(
         request=request,
         recipe=recipe,
         checksum=checksum_of(receipts),
+        exported_by=SOFTWARE,
     )

@@ -1,6 +1,7 @@
 """The part of a volume that an export holds, how it is binned, and the unit of its values."""
 
 import math
+import operator
 from collections.abc import Sequence
 from typing import Literal
 
@@ -77,12 +78,12 @@ def region_of(
     recipe: Recipe, crop: Sequence[slice] = (), bin: int = 1, unit: Unit = "1/pixel", depth: int = 0
 ) -> Region | None:
     """None for the volume as it is. Voxels at the far ends that fill no bin are left out. A stack has a `depth`."""
-    whole, size_um = Region.whole(recipe), recipe.settings.pixel_size_um
+    whole, size_um, bin = Region.whole(recipe), recipe.settings.pixel_size_um, operator.index(bin)
     shape = depth or whole.shape[0], *whole.shape[1:]
     if len(crop) not in (0, 3) or not all(isinstance(part, slice) and part.step is None for part in crop):
         raise invalid("A crop is one range for each of z, y and x, such as 10:50,:,100:400.")
     ends = [
-        (part.start or 0, size if part.stop is None else part.stop)
+        (int(part.start or 0), size if part.stop is None else int(part.stop))
         for part, size in zip(crop or [slice(None)] * 3, shape, strict=True)
     ]
     for axis, (first, stop), size in zip("zyx", ends, shape, strict=True):
@@ -97,7 +98,7 @@ def region_of(
     if unit == "1/cm" and not size_um:
         raise invalid("1/cm needs the pixel size, which this scan lacks. Give it in a re-run, with --pixel-size-um.")
     region = Region(
-        start=tuple(int(first) for first, _ in ends),
+        start=tuple(first for first, _ in ends),
         shape=tuple(math.floor((stop - first) / bin) for first, stop in ends),
         bin=bin,
         unit=unit,

@@ -76,7 +76,7 @@ async def export_slices_async(
         scan_id=recipe.id,
         content="slices",
         missing_frames=sum(each.settings.lost_frames for each in recipes.values()),
-        bits=bits,
+        bits=int(bits),
         grey_range=asked_range,
         region=region_of(recipe, crop, bin, unit, depth_of(layers)),
         volumes=await volumes_of(client, name, volumes or slice(None)) if recipe.settings.is_series else None,

@@ -17,7 +17,7 @@ import numpy as np
 from slicefarm.blobs.strips import Image
 from slicefarm.client import AsyncClient
 from slicefarm.export import overlaps
-from slicefarm.export.metadata import Layer
+from slicefarm.export.metadata import Layer, first_row_of
 from slicefarm.export.whole_overlap import SIDE, WholeOverlap
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, invalid
@@ -55,7 +55,7 @@ class Stack:
         if self.as_given and not self.offsets:
             raise invalid("Only the overlaps show which way the heights count. With --as-given, give --offsets.")
         found, failures = dict[tuple[Layer, ...], bool](), list[str]()
-        readings = _readings(recipes, self.heights_mm, self.offsets)
+        readings = _readings(recipes, [*map(float, self.heights_mm)], [*map(float, self.offsets)])
         for scan in recipes:
             while (state := (await client.wait(scan, 1)).state) != "complete":
                 if state == "stalled":
@@ -109,7 +109,7 @@ def depth_of(layers: Sequence[Layer]) -> int:
 def _readings(
     recipes: Mapping[str, Recipe], heights_mm: Sequence[float], offsets: Sequence[float]
 ) -> list[list[float]]:
-    """Each has the place of every scan's first slice."""
+    """Each has the place of every scan's first slice. A height is that of the whole detector, also for a re-run."""
     given = [*heights_mm, *offsets]
     if given and (len(given) != len(recipes) or (heights_mm and offsets) or not all(abs(one) < 1e9 for one in given)):
         raise invalid(f"Give either --heights-mm or --offsets, with one number for each of the {len(recipes)} scans.")
@@ -125,7 +125,12 @@ def _readings(
             if not stages
             else "Heights need the pixel size, which these scans lack. Give each scan's first slice with --offsets."
         )
-    return [[sign * 1000 * mm / pixel_um / settings[0].bin for mm in some] for some in stages for sign in (1, -1)]
+    firsts = [first_row_of(recipe) / recipe.settings.bin for recipe in recipes.values()]
+    return [
+        [sign * 1000 * mm / pixel_um / settings[0].bin + first for mm, first in zip(some, firsts, strict=True)]
+        for some in stages
+        for sign in (1, -1)
+    ]
 
 
 def _placed(planned: Sequence[Layer], steps: Sequence[_Step]) -> tuple[Layer, ...]:

@@ -13,6 +13,7 @@ from typing import Any, NoReturn
 from weakref import WeakValueDictionary
 
 import aiohttp
+from msgspec.structs import replace
 
 from slicefarm.ledger.marks import MarkFile, kept_mark
 from slicefarm.ledger.pager import Pager
@@ -48,6 +49,7 @@ _RETRY_FOR_S = 2.0
 _SHORT_ATTEMPT_S = 0.25
 _ELECTION_OVER_S = 1.5
 _LONG_ATTEMPT_S = 1.5
+_LONGEST_QUEUE_S = 20.0
 _CHOOSING_S = 0.35
 _PAUSE_S = 0.02
 _FOLLOW_EVERY_S = 10.0
@@ -305,15 +307,34 @@ class Ledger:
             return _RETRY_FOR_S
         if waited_s > _ELECTION_OVER_S:
             return _LONG_ATTEMPT_S
+        return self._short_attempt_s
+
+    @property
+    def _short_attempt_s(self) -> float:
         return min(_SHORT_ATTEMPT_S + 2 * self._latency_s, _LONG_ATTEMPT_S)
 
     async def _attempt(self, member: str, request: Request, timeout_s: float) -> Reply:
         began = time.monotonic()
-        connection = self._connections[member]
-        reply: Reply = await connection.call("/txn", request, Reply, timeout_s)  # type: ignore[arg-type]
+        reply = await (self._call_patiently if request.txn.add else self._call)(member, request, timeout_s)
         if request.txn.add or not request.may_wait_s:
             self._latency_s += (time.monotonic() - began - self._latency_s) / 4
         return reply
+
+    async def _call(self, member: str, request: Request, timeout_s: float) -> Reply:
+        return await self._connections[member].call("/txn", request, Reply, timeout_s)  # type: ignore[arg-type]
+
+    async def _call_patiently(self, member: str, request: Request, timeout_s: float) -> Reply:
+        """Additions queue at their member, so one is late only if an empty transaction gets no answer there either.
+
+        Callers that left a member for being busy would have the others fail its compare-and-sets, and it theirs.
+        """
+
+        async def while_served() -> NoReturn:
+            while True:
+                await asyncio.sleep(timeout_s)
+                await self._call(member, replace(request, txn=Txn(), may_wait_s=0), self._short_attempt_s)
+
+        return await run_together(self._call(member, request, timeout_s + _LONGEST_QUEUE_S), while_served())
 
     def _raise_if_final(self, problem: Problem) -> None:
         if problem.code == ROLLED_BACK and not self._alarm_logged:

@@ -29,6 +29,8 @@ _MOST_GAPS = 3.5
 """A write costs etcd about the same however large it is, so a flood is gathered for longer."""
 _MOST_TRIES = 20
 """Each that fails is another member's success. The callers try again, unless they have left by then."""
+_DROPPED_AFTER_S = 2.0
+"""etcd takes 6 s to give up a write that it has passed to a dead leader, and all additions would wait behind that."""
 
 _Known = dict[str, bytes | None]
 
@@ -96,7 +98,7 @@ class Merger:
             txn = replace(txn, read=list(txn.expect)) if attempt or self._had_to_read else txn
             carrier, *others = left
             carried, *stamped = await asyncio.gather(
-                self._back_end(replace(left[carrier], txn=txn, may_wait_s=0)),
+                self._carry(left[carrier], txn),
                 *(self._stamp(left[place]) for place in others),
             )
             replies |= {at: it for at, it in zip(others, stamped, strict=True) if not isinstance(it, Applied)}
@@ -144,8 +146,15 @@ class Merger:
         writers = (Block.decode(value).writer for value in changed)
         return min((place for place in writers if place is not None and place < self._place), default=None)
 
+    async def _carry(self, request: Request, txn: Txn) -> Reply:
+        try:
+            async with asyncio.timeout(_DROPPED_AFTER_S if request.replicated else None):
+                return await self._back_end(replace(request, txn=txn, may_wait_s=0))
+        except TimeoutError:
+            raise unavailable("etcd has not answered a write.") from None
+
     async def _stamp(self, request: Request) -> Reply | Problem:
         try:
-            return await self._back_end(replace(request, txn=Txn(), may_wait_s=0))
+            return await self._carry(request, Txn())
         except Problem as problem:
             return problem

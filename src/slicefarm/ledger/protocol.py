@@ -166,6 +166,8 @@ class DiskReport(msgspec.Struct, frozen=True):
     """The operator has said that these members need not be waited for, since no other disk was reverted."""
     majority: int = 2
     """So many of the `voters`, or more, have the write after this copy's last, if it was acknowledged."""
+    is_slow: bool | None = None
+    """Its syncs take so long that it should not found a cluster. 0.9.0 does not say."""
 
 
 class Seat(msgspec.Struct, frozen=True):
@@ -217,6 +219,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     etcd_version: Version = (0, 0, 0)
     sync_s: float | None = None
     """How long its etcd lately took to sync the log."""
+    usual_sync_s: float = 0
+    """The median of those figures over some seconds, which a slow moment does not move."""
     disk: DiskReport | None = None
     """Set only while this node runs no member."""
 

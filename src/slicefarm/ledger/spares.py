@@ -4,9 +4,12 @@ from collections.abc import Mapping
 
 from slicefarm.ledger.protocol import Status
 
+_SLOWEST_SYNC_S = 0.1
+"""A majority that needs such a disk still serves. At 0.15 s the leader refuses most reads, and at 0.3 s nearly all."""
+
 
 def fit_members(statuses: Mapping[str, Status], uses_etcd: bool) -> list[str]:
-    """Members that serve and vote, have just committed, and all reach each other. Any majority of them could go on."""
+    """Members that serve and vote, have just committed, and all reach each other. Any majority of them could commit."""
     valid = {name: each for name, each in statuses.items() if not (each.expired or each.catching_up)}
     serving = {name: each for name, each in valid.items() if each.serving and (each.seats or not uses_etcd)}
     if not (fit := {name: each for name, each in serving.items() if each.commits}):
@@ -19,3 +22,8 @@ def fit_members(statuses: Mapping[str, Status], uses_etcd: bool) -> list[str]:
     while cuts(worst := max(sorted(fit, reverse=True), key=cuts)):
         del fit[worst]
     return sorted(fit)
+
+
+def slow_members(statuses: Mapping[str, Status]) -> dict[str, float]:
+    """Those that cannot stand in for another, with the time that they take to sync."""
+    return {name: each.usual_sync_s for name, each in statuses.items() if each.usual_sync_s > _SLOWEST_SYNC_S}

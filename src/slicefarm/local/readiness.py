@@ -13,7 +13,7 @@ import msgspec
 
 from slicefarm.client.access import Access, operator_access
 from slicefarm.ledger.protocol import Status
-from slicefarm.ledger.spares import fit_members
+from slicefarm.ledger.spares import fit_members, slow_members
 from slicefarm.local.processes import Supervised
 from slicefarm.model.api import ClusterStatus
 from slicefarm.model.changes import Changes, Members, Nodes
@@ -134,8 +134,16 @@ def _ledgers_lacking(config: ClusterConfig, access: Access) -> str:
         body = _ask(member, as_node, "POST", "/status")
         return msgspec.msgpack.decode(body, type=Status) if body else Status()
 
-    fit = fit_members({member.name: status(member) for member in config.ledgers}, config.uses_etcd)
-    return ", ".join(member.name for member in config.ledgers if member.name not in fit)
+    statuses = {member.name: status(member) for member in config.ledgers}
+    fit, slow = fit_members(statuses, config.uses_etcd), slow_members(statuses)
+    # A very slow member commits only now and then, and is not to be called absent in between.
+    if absent := [name for name in statuses if name not in fit and name not in slow]:
+        return ", ".join(absent)
+    spare = len(statuses) - len(slow) - (len(statuses) // 2 + 1)
+    if not slow or (spare > 0 and len(fit) == len(statuses)):
+        return ""
+    disks = ", ".join(f"{name} ({1000 * sync_s:.0f} ms a sync)" for name, sync_s in slow.items())
+    return f"a quicker disk at {disks}" + ". A slow member can be stopped to replace its disk" * (spare >= 0)
 
 
 def _listens(node: Node) -> bool:

@@ -16,6 +16,8 @@ PREVIEW_WAIT_S = 1.5
 """How long a request for a preview may be held while a worker makes one."""
 
 MAX_LISTED_SCANS = 1000
+WAITS_FOR_FRAMES = "It waits for frames of"
+"""So begins the warning of a re-run that follows a stalled series."""
 OVERVIEW_SIZE, MAX_OVERVIEW_SIZE = 128, 256
 
 ScanState = Literal["acquiring", "reconstructing", "complete", "stalled", "cancelled", "failed"]

@@ -13,6 +13,8 @@ ScanMetadata = dict[str, Any]
 MAX_METADATA_BYTES = 8192
 """As compact JSON. The ledger keeps it for as long as the scan, and every list of scans carries it."""
 MAX_METADATA_DEPTH = 8
+FIRST_ROW = "first_detector_row"
+"""The key that the exported frames of a re-run of some rows get."""
 
 
 def checked(metadata: ScanMetadata | UnsetType) -> ScanMetadata | UnsetType:

@@ -13,6 +13,7 @@ unknown/ID/                   the stores that may hold a folder of this scan, wh
 roster, incidents             the workers that are not retired, and what went wrong lately: see `Logbook`
 lost/GROUP/NAME/              what is `Absent` from a scan for good
 errands/ID/                   the name of a series whose segments are still to be deleted or archived
+unlisted/ID/VOLUME/           how many of its publications a reader was given, while no store has saved those
 scans/GROUP/NAME              a scan's `Header`; it stays for ever, so that a deleted name is never used again
 data/ID/settings              its `ScanSettings`
 data/ID/origin                for a re-run, the `Origin` of its frames
@@ -70,7 +71,7 @@ RECENT_DRAINS_KEY = "recent-drains"
 ARCHIVE_KEY = "archive"
 SILENCES_KEY, UNKNOWN_PREFIX = "silences", "unknown/"
 ROSTER_KEY, INCIDENTS_KEY = "roster", "incidents"
-LOST_PREFIX, ERRANDS_PREFIX = "lost/", "errands/"
+LOST_PREFIX, ERRANDS_PREFIX, UNLISTED_PREFIX = "lost/", "errands/", "unlisted/"
 HEADERS_PREFIX = "scans/"
 NAMES_PREFIX = "ids/"
 ACTIVE_PREFIX, STALLED_PREFIX, ENDED_PREFIX = "active/", "stalled/", "ended/"
@@ -130,7 +131,7 @@ class Header(msgspec.Struct, frozen=True):
     recipe_format: int = RECIPE_FORMAT
     """What its settings meant when it was accepted. `old_formats` turns older ones into today's."""
     is_labelled: bool = False
-    """Its manifest has a `Label`. Until it has one: an audit has seen to its `Declaration`."""
+    """Its manifest has a `Label`. Until it has one: its sidecars lack nothing that release 0.9.0 left out."""
     deleted_at: LedgerMoment | None = None
     """Releases up to 0.8.0 noted none."""
     software: str = ""

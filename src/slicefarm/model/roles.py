@@ -6,10 +6,11 @@ from slicefarm.model.errors import Problem
 
 Role = Literal["coordinator", "ledger", "store", "worker"]
 
+_WRITES_OF_STORES = {"copies", "layers", "joins", "second-receipts"}
 _ROUTES: dict[tuple[Role, Role], set[str]] = {
     ("worker", "store"): {"greetings", "bands", "pairs", "layers", "joins", "previews", "noise"},
     ("worker", "coordinator"): {"rpc"},
-    ("store", "store"): {"greetings", "copies", "layers", "joins", "manifests", "remains", "pieces", "places", "noise"},
+    ("store", "store"): {"greetings", "manifests", "remains", "pieces", "places", "noise", *_WRITES_OF_STORES},
     ("store", "coordinator"): {"rpc"},
     ("store", "ledger"): {"rpc"},
     ("ledger", "ledger"): {"greetings", "status", "seats", "copy"},

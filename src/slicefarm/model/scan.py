@@ -436,3 +436,9 @@ def series_name(name: str) -> str:
 
 def group_of(name: str) -> str:
     return name.partition("/")[0]
+
+
+def name_if_taken(name: str, scan_id: str) -> str:
+    """The one under which a rebuild brings a scan back, if another has its name by then."""
+    group, _, own = name.partition("/")
+    return f"{group}/{own[: MAX_NAME_LENGTH - len(scan_id) - 1]}~{scan_id}"

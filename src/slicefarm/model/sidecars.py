@@ -2,7 +2,7 @@
 
 declaration.N   the scan's `Declaration`. The one with the highest number holds
 angles.N        the records of frames with measured angles, which are saved with those frames
-winners.N       the records that have won slots for which other frames were sent too
+winners.N       the records of frames that have met a rival, or may have no receipt or no angle on the stores
 listed.N        publications that readers have been told of
 archiving.N     says that the scan is to be archived. It alone stays beside a manifest
 

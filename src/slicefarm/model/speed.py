@@ -6,26 +6,18 @@ import msgspec
 
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import ScanSettings
-from slicefarm.model.sectors import (
-    BUNDLE,
-    assumed_center,
-    has_dense_angles,
-    in_sectors,
-    is_corrected_late,
-    late_flats,
-    passes,
-)
+from slicefarm.model.sectors import BUNDLE, in_sectors, is_corrected_late, late_flats, passes
 
 CORE_BYTES_PER_S = 100e6
 """What a worker can fetch or return for each of its cores."""
 _LEAST_SLICE_S, _LEAST_TASK_S = 0.001, 0.005
 """However small, a slice takes a worker's time to pack, check and send. So does a task, to begin and to fetch."""
+_LEAST_COLUMNS = 64
+"""A shorter line takes the engine as long."""
 _RINGS, _RING_STRENGTH, _ZINGERS, _CLOSING_FLATS = 0.9, 0.1, 0.5, 0.8
 """What corrections cost, as shares of adding a row in the exact pass. See benchmarks/sectors.py."""
 _SECTORS, _LATE, _WATCHING, _A_BUNDLE = 0.75, 0.2, 0.1, 1.6
 """Likewise in sectors: adding and coding, getting ready for late corrections, watching stripes, and each bundle."""
-_NARROW = 0.1
-"""What a late centre saves instead, by its narrower kernel."""
 _CORRECTING, _STREAKS, _WOBBLE = 0.35, 0.7, 1.5
 """After the last frame: late corrections, those of few or unordered angles, and at worst those of phase retrieval."""
 _RETRIEVING, _RETRIEVING_MARGIN = 0.5, 0.2
@@ -50,14 +42,12 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
         work = rows * (1 + correcting)
         if sectored:
             bundles = rows // BUNDLE + math.ceil(rows % BUNDLE).bit_count()
-            is_narrow = assumed_center(settings) is not None and has_dense_angles(settings) and not settings.paganin
-            late = -_NARROW if is_narrow else _LATE * is_corrected_late(settings)
-            work = rows * (_SECTORS + late + correcting) + bundles * _A_BUNDLE
+            work = rows * (_SECTORS + _LATE * is_corrected_late(settings) + correcting) + bundles * _A_BUNDLE
         if settings.paganin:
             work += rows * _RETRIEVING + 2 * settings.margin_rows * (_RETRIEVING_MARGIN + correcting)
         if settings.bin > 1 or settings.tilt_deg:
             work += settings.band_rows(rows) * settings.bin * _RESAMPLING + rows * _TILTING * bool(settings.tilt_deg)
-        by_engine_s = work * angles * settings.slice_columns / self.samples_per_s
+        by_engine_s = work * angles * self._samples_a_line(settings) / self.samples_per_s
         return max(by_engine_s, settings.updates(rows, angles) / self.updates_per_s)
 
     def finishing_s(self, settings: ScanSettings) -> float:
@@ -82,10 +72,20 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
         return Speed(self.samples_per_s * factor, self.updates_per_s * factor)
 
     def on(self, sweep: Sweep | None) -> "Speed":
-        return _RowByRow(self.samples_per_s, self.updates_per_s) if sweep and sweep.setting else self
+        return (_RowByRow if sweep.setting else _Sweeping)(self.samples_per_s, self.updates_per_s) if sweep else self
+
+    def _samples_a_line(self, settings: ScanSettings) -> int:
+        return settings.slice_columns
 
 
-class _RowByRow(Speed, frozen=True):
+class _Sweeping(Speed, frozen=True):
+    """A worker's speed follows what other scans take, so it makes up for their short lines. It follows no sweep."""
+
+    def _samples_a_line(self, settings: ScanSettings) -> int:
+        return max(settings.slice_columns, _LEAST_COLUMNS)
+
+
+class _RowByRow(_Sweeping, frozen=True):
     """In a sweep of a setting each slice has a sum of its own, so it shares no margins and no bundle with another."""
 
     def adding_s(self, settings: ScanSettings, rows: float, angles: float) -> float:

@@ -12,12 +12,12 @@ T = TypeVar("T")
 _PHASE_S = random.random()
 
 
-async def run_together(*loops: Coroutine[Any, Any, None]) -> None:
+async def run_together(*loops: Coroutine[Any, Any, T]) -> T:
     """Runs until the first loop ends or fails, and stops the others. No loop can die unnoticed."""
     tasks = [asyncio.create_task(loop) for loop in loops]
     try:
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        done.pop().result()
+        return done.pop().result()
     finally:
         for task in tasks:
             task.cancel()

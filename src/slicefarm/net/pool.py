@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import math
 import os
 import re
 import socket
@@ -63,15 +64,16 @@ class Pool:
         send_buffer_bytes: int | None = None,
         dial: Callable[[str], socket.socket | None] = lambda _: None,
         protocol: str = "",
+        most_idle: float = math.inf,
     ) -> None:
         """`token_for` takes a server's URL. `authority` defaults to the system's. `dial` may stand in for TCP.
 
-        The `protocol` is offered in the TLS handshake.
+        The `protocol` is offered in the TLS handshake. It keeps `most_idle` connections to each server.
         """
         self._trust, self._send_buffer_bytes, self._dial = (authority, protocol), send_buffer_bytes, dial
         self._about = functools.lru_cache(maxsize=4096)(lambda url: (urlsplit(url), f"Bearer {token_for(url)}"))
         self._connections = Connections(on_sweep=self._close_idle)
-        self._idle = defaultdict[str, list[Connection]](list)
+        self._idle, self._most_idle = defaultdict[str, list[Connection]](list), most_idle
 
     async def request(
         self, method: str, server: str, path: str, body: Body = b"", headers: Mapping[str, str] = {}, **waits: Any
@@ -135,7 +137,7 @@ class Pool:
                 raise ConnectionError("The answer has no Content-Length. Does a proxy speak only HTTP/1.0?")
             else:
                 content = await connection.read_exactly(int(found.get("Content-Length", 0)))
-            if answer.keeps_alive and not connection.is_overdue:
+            if answer.keeps_alive and not connection.is_overdue and len(self._idle[server]) < self._most_idle:
                 connection.allow(IDLE_S)
                 self._idle[server].append(connection)
                 connection = None

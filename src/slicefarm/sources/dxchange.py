@@ -61,11 +61,7 @@ def lay_out_dxchange(file: h5py.File, settings: ScanSettings) -> dict[FrameKind,
     """Writes all but the pixels. Each dataset is contiguous, and has its place in the file already."""
     file[THETA] = list(map(settings.angle_deg, range(settings.angles)))
     file[THETA].attrs["units"] = "degrees"
-    recorded = {name: getattr(settings, name) for name in Recorded.__struct_fields__ if name != "series"}
-    if settings.is_series:
-        recorded["series"] = {name: value for name in SERIES_FIELDS if (value := getattr(settings, name)) is not UNSET}
-    recorded["blank_projections"] = settings.blank_projections or ()
-    file[RECORDED] = msgspec.json.encode(Recorded(**recorded))
+    record_settings(file, settings)
     if settings.flat_value is not None:
         file[FLAT_VALUE] = [float(settings.flat_value)]
     creation, datasets = h5py.h5p.create(h5py.h5p.DATASET_CREATE), {}
@@ -75,3 +71,13 @@ def lay_out_dxchange(file: h5py.File, settings: ScanSettings) -> dict[FrameKind,
         datasets[kind] = file.create_dataset(FRAMES[kind], shape, settings.dtype, dcpl=creation, fill_time="never")
         datasets[kind].attrs["axes"] = "theta:y:x"
     return datasets
+
+
+def record_settings(file: h5py.File, settings: ScanSettings) -> None:
+    """In place of any earlier ones."""
+    recorded = {name: getattr(settings, name) for name in Recorded.__struct_fields__ if name != "series"}
+    if settings.is_series:
+        recorded["series"] = {name: value for name in SERIES_FIELDS if (value := getattr(settings, name)) is not UNSET}
+    recorded["blank_projections"] = settings.blank_projections or ()
+    file.pop(RECORDED, None)
+    file[RECORDED] = msgspec.json.encode(Recorded(**recorded))

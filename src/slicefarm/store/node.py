@@ -94,7 +94,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
             stores, committer = Stores(session, config, node.zone), Committer(ledger, outbox, config.membership)
             disk.version = lambda: stores.handshake.version
             writer = CopyWriter(node, disk, stores, Drains(ledger.transact, config.membership.change), write_pool)
-            receipts = Receipts(Path(node.data_dir), committer.commit)
+            receipts = Receipts(node, writer, stores, committer.commit)
             intake = Intake(config, node, stores, ledger, writer, receipts.commit, Meter(free), cores_of(node))
             intake.ingest.conflicts.outbox = outbox
             parts = PartService(node.name, disk, writer, intake.receiver, stores)

@@ -17,6 +17,8 @@ _SUMS_SHARE, _STAGING_SHARE, _RETURNING_SHARE, _PREVIEWS_SHARE = 0.5, 0.1, 0.2, 
 """Sums go into the reserve first. The rest is for threads, scratch space and what the allocator keeps."""
 _RESERVE_SHARE, _RESERVE_BYTES_A_CORE = 0.1, 600e6
 """A core that keeps up with the Kestrel scan holds up to 25 of its rows, or 580 MB."""
+_BYTES_A_FORK = 150e6
+"""Each has a heap and scratch space of its own, beside the sums that the budget counts."""
 _COPIES_OF_A_SLICE = 6
 """A slice takes about this many times its size while it is inverted, packed and sent."""
 
@@ -30,8 +32,9 @@ class MemoryBudget:
     previews_bytes: float
 
     @classmethod
-    def of(cls, settings: WorkerSettings, allowed_bytes: float) -> "MemoryBudget":
+    def of(cls, settings: WorkerSettings, allowed_bytes: float, forks: int = 0) -> "MemoryBudget":
         """The settings never override a limit that the worker would be killed for."""
+        allowed_bytes -= forks * _BYTES_A_FORK
         wanted_bytes = settings.memory_mb * 1e6 if settings.memory_mb else psutil.virtual_memory().total * _SUMS_SHARE
         return cls(
             min(wanted_bytes, allowed_bytes * _SUMS_SHARE),

@@ -126,7 +126,7 @@ class _Worker:
         self._name, self._boot = name, secrets.token_hex(8)
         self._cores = settings.cores or 1
         self._behind_link, self._rack = settings.zone == "nodes", settings.rack
-        self._memory = MemoryBudget.of(settings, allowed_bytes(share=settings.limit_share))
+        self._memory = MemoryBudget.of(settings, allowed_bytes(share=settings.limit_share), len(forks))
         self._reserve_bytes = int(
             self._memory.reserve_bytes(settings, self._cores) * (1 - _FORKS_RESERVE * bool(forks))
         )

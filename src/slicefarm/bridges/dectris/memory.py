@@ -89,6 +89,8 @@ class Memory(msgspec.Struct):
     """Parts that the open scan still expects: kind, the series id that they would have, and first slot if declared."""
     lost_flats: dict[str, int] = {}
     """By group, the length of a series of flats for its next scan, of which no image came."""
+    lost_darks: dict[str, int] = {}
+    """Likewise, and also if they were due and may have been missed."""
     last_series_id: int | None = None
     closed_unmarked: tuple[str, FrameKind] | None = None
     """The last scan, if an unmarked series has closed it and the next has no flats or darks yet, and as which kind."""
@@ -96,6 +98,9 @@ class Memory(msgspec.Struct):
     """The last scan, by the kinds that closed it in several series."""
     is_on_duty: bool = False
     """Nobody has stopped the bridge since the last series began, so one that it misses is a loss."""
+
+    def lost(self, kind: FrameKind) -> dict[str, int]:
+        return self.lost_flats if kind == "flats" else self.lost_darks
 
     def put_off(self, series_id: int) -> None:
         """The parts that were due from this id on come one series later."""

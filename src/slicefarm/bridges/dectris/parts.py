@@ -43,6 +43,14 @@ def cut_at_once(start: Start, first: Image, given: SeriesOptions, has_flats: boo
     return None
 
 
+def may_have_lost_darks(markers: Mapping[int, Marker], given: SeriesOptions) -> bool:
+    """Whether so many images are missing before the first projection that all which `--order` names may have gone."""
+    first = min((image_id for image_id, marker in markers.items() if marker == "projections"), default=0)
+    came = [marker for image_id, marker in markers.items() if image_id < first]
+    unseen = [kind for kind in given.before if kind not in came]
+    return "darks" in unseen and first - len(came) >= sum(given.counts.get(kind, 1) for kind in unseen)
+
+
 def cut_by_markers(markers: Mapping[int, Marker], total: int) -> tuple[dict[Marker, list[int]], str | None]:
     """The image ids of each marker, and why the projections cannot be counted from the first, if they cannot.
 

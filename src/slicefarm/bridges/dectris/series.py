@@ -12,7 +12,14 @@ from slicefarm.bridges.assembly import SPARED, UNHEARD, Assembly, Frame, LiveSca
 from slicefarm.bridges.dectris import leading
 from slicefarm.bridges.dectris.memory import Memory, Part, Series, SeriesOptions
 from slicefarm.bridges.dectris.messages import Image, Marker, Message, Start
-from slicefarm.bridges.dectris.parts import Cut, cut_at_once, cut_by_markers, geometry_of, looks_like_references
+from slicefarm.bridges.dectris.parts import (
+    Cut,
+    cut_at_once,
+    cut_by_markers,
+    geometry_of,
+    looks_like_references,
+    may_have_lost_darks,
+)
 from slicefarm.model.scan import FRAME_KINDS, MAX_ANGLES, MAX_PROJECTIONS, MAX_REFERENCE_FRAMES, FrameKind
 
 _MAX_IMAGES = MAX_ANGLES + 4 * MAX_REFERENCE_FRAMES
@@ -108,7 +115,7 @@ class Sorter:
         if not self.report_strays() and series.start and series.last_id < 0 and not series.fault:
             text = f"Series {series.key[0]} ended, and none of its {series.start.number_of_images} images came."
             self._assembly.remark(text, is_loss=series.start.number_of_images > 0)
-            self._note_lost_flats(series, series.start)
+            self._note_lost_references(series, series.start)
             self._assembly.lose_track()
         self.memory.series = None
         if any(part.kind == "projections" and part.ids[-1] > series.last_id for part in series.parts or ()):
@@ -128,6 +135,9 @@ class Sorter:
         if has_jumped and self._was_away:
             self._end_scan()
         if (has_jumped and self._was_away) or not start:  # It may have been their projections, or a retake.
+            darks = sum(len(part.ids) for part in self.memory.waiting if part.kind == "darks")
+            if darks or "darks" in self._options.before:  # A scan without flats waits anyway.
+                self.memory.lost_darks[self._assembly.owner.group] = darks or self._options.counts.get("darks", 1)
             for part in list(self.memory.waiting):
                 self._give_up(part, "the bridge missed a series that followed them", is_loss=True)
         self.memory.last_series_id, self.memory.is_on_duty = message.series_id, True
@@ -145,18 +155,21 @@ class Sorter:
         elif is_loss and series_id != (last or 0) + 1:
             self._assembly.remark(f"Any series that were taken just before series {series_id} never came.", is_loss)
 
-    def _note_lost_flats(self, series: Series, start: Start) -> None:
-        """Of a series without images. If it may have been flats, older ones must not be lent on."""
+    def _note_lost_references(self, series: Series, start: Start) -> None:
+        """Of a series without images. If it may have been flats or darks, nothing must stand in for them unasked."""
         kind, given = start.marker, self._given
-        if not kind and "flats" in given.order and looks_like_references(start, given):
+        if not kind and looks_like_references(start, given):
             are_darks = given.counts.get("darks") == start.number_of_images != given.counts.get("flats")
             kind = "darks" if are_darks else "flats"
-        if kind != "flats" or not start.number_of_images:
+        if (kind != "flats" and kind != "darks") or not (
+            start.number_of_images and (start.marker or kind in given.order)
+        ):
             return
         if (scan := self._assembly.open) and any(due[:2] == (kind, start.series_id) for due in self.memory.to_follow):
-            scan.has_lost_flats = scan.has_lost_flats or not scan.placed[kind]
+            if not scan.placed[kind]:
+                scan.lose_all(kind)
         else:
-            self.memory.lost_flats[self._owner(series).group] = start.number_of_images
+            self.memory.lost(kind)[self._owner(series).group] = start.number_of_images
             for part in [part for part in self.memory.waiting if part.kind == start.marker == "flats"]:
                 self._give_up(part, "later ones were taken, and lost")
 
@@ -197,6 +210,8 @@ class Sorter:
         invalid = [series.unsorted.pop(each)[1] for each in ids["invalid"] if each in series.unsorted]
         self._assembly.set_aside(series.label, invalid, "they are marked invalid", is_loss=False)
         series.parts = _parts(series, [(kind, ids[kind]) for kind in FRAME_KINDS if ids[kind]])
+        if not self.memory.waiting and may_have_lost_darks(markers, self._given):
+            self.memory.lost_darks[self._owner(series).group] = self._given.counts.get("darks", 1)
         for waiting in self.memory.waiting:
             waiting.invalid_after += not series.parts
         if not series.parts:  # It takes no place in the order.
@@ -213,6 +228,9 @@ class Sorter:
         if not part.begun:
             part.begun = True
             if part.kind == "projections":
+                for unseen in (it for it in series.parts or () if it.kind == "darks" and not it.begun):
+                    if unseen.ids[0] < part.ids[0]:
+                        self.memory.lost_darks[self._owner(series).group] = len(unseen.ids)
                 self._begin_scan(series, start, part, frame, follows)
             else:
                 self._begin_references(series, part, follows and self._may_close(series, frame))
@@ -335,8 +353,9 @@ class Sorter:
             if (name := self.memory.closed_in_parts.pop(kind, None)) and is_short:
                 text = f"{name}: Its last {kind} may be the next scan's, which has too few."
                 self._assembly.remark(f"{text} If so, re-run it with --skip-{kind}.", is_loss=True)
-        if lost := self.memory.lost_flats.pop(group, 0):
-            lead.setdefault("flats", References(lost, were_taken=True))
+        for kind in FRAME_KINDS[:2]:
+            if lost := self.memory.lost(kind).pop(group, 0):
+                lead.setdefault(kind, References(lost, were_taken=True))
         return lead, notes
 
     def _end_scan(self) -> None:

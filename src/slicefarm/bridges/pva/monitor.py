@@ -24,6 +24,7 @@ from slicefarm.bridges.pva.plan import NEEDED_VARIABLES, RESOLUTION, VARIABLES, 
 from slicefarm.bridges.pva.sequence import Sequencer
 from slicefarm.bridges.pva.timeline import Span, Timeline
 from slicefarm.bridges.pva.tomoscan import Tomoscan
+from slicefarm.bridges.state import Juncture, Lead
 from slicefarm.net.loops import wait_until_set
 
 log = logging.getLogger(__name__)
@@ -117,7 +118,16 @@ class Monitor:
         last_word = self._timeline.now()
         self._timeline.lose_touch(Span(self._tomoscan.heard_until_s, time.monotonic()))
         self._sort(math.inf)
-        self._sequencer.stop(self._timeline.now() if self._tomoscan.is_lost else last_word, self._is_cut_off)
+        lead = self._sequencer.stop(self._timeline.now() if self._tomoscan.is_lost else last_word, self._is_cut_off)
+        if any(lead.values()) and (now := self._juncture(last_word)):
+            self._intake.leave_lead(Lead(now, {}, self._timeline.as_read(), self._sequencer.is_lead_over), lead)
+
+    def _juncture(self, plan: Plan) -> Juncture | None:
+        """Only while tomoscan runs a scan."""
+        number, stamp_s = self._latest or (0, None)
+        if stamp_s is None or not plan.has_runs or plan.is_idle:
+            return None
+        return Juncture(self._intake.assembly.owner.group, (number, stamp_s), self._tomoscan.started_s)
 
     async def _hear_until(self, is_done: Callable[[], bool], limit_s: float) -> None:
         deadline_s = time.monotonic() + limit_s
@@ -233,8 +243,12 @@ class Monitor:
             if update.marks.fault and update.marks.role != "other":
                 log.warning("The channel's last frame would be refused, since %s", update.marks.fault)
             frame = Frame(None, update.unique_id, update.pixels.shape)
-            stale = Shot(frame=frame, marks=update.marks, plan=self._timeline.now(), stamp_s=stamp_s)
-            self._sequencer.numbering.tick(stale)
+            stale = Shot(frame=frame, marks=update.marks, plan=self._timeline.now(), stamp_s=stamp_s, when=when)
+            left, now = self._intake.lead_left, self._juncture(stale.plan)
+            if left and now and now.is_in_run_of(left.juncture):
+                self._timeline.recall(left.variables)
+            lead = await self._intake.take_up_lead(now)
+            self._sequencer.take_up(lead, self._sequencer.numbering.tick(stale), bool(left and left.is_over))
         else:
             frame = Frame(None, update.unique_id, update.pixels.shape)
             place = self._sure_place(arrival := Arrival(frame, update.marks, *times_s, when, has_reconnected))

@@ -10,7 +10,7 @@ One rule decides each frame:
 Nothing is carried from one of tomoscan's runs into the next.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from slicefarm.bridges.assembly import UNHEARD, Assembly, Frame, Geometry, References
 from slicefarm.bridges.pva.acquisition import Acquisition
@@ -55,6 +55,8 @@ class Sequencer:
         """Why the rest of the present acquisition is set aside."""
         self._lead: dict[FrameKind, list[Tick]] = {}
         self._lead_end: int | None = None
+        self._taken_up: Tick | None = None
+        """The latest frame of a lead from an earlier start. Its plan has no angles."""
         self._scan: _Scan | None = None
         self._was_cut_short = False
         """The last projections of this run did not reach their end."""
@@ -83,6 +85,8 @@ class Sequencer:
             self._place(acquisition, acquisition.proved())
 
     def _take_next(self, before: Tick | None, tick: Tick) -> None:
+        if before and before is self._taken_up and tick.plan.run == before.plan.run:
+            tick = replace(tick, replanned=False)
         self._note_break(before, tick)
         if tick.starts or tick.opens_run:
             self._finish(tick)
@@ -129,18 +133,39 @@ class Sequencer:
         self._end_scan()
         self._leftovers.report()
 
-    def stop(self, now: Plan | None = None, is_cut_off: bool = False) -> None:
-        """`now` has tomoscan's state. If the bridge `is_cut_off`, frames may have been taken since the last one."""
+    def stop(self, now: Plan | None = None, is_cut_off: bool = False) -> dict[FrameKind, list[Frame]]:
+        """`now` has tomoscan's state. If the bridge `is_cut_off`, frames may have been taken since the last one.
+
+        Returns the flats and darks of that run whose projections have yet to come. They are set aside.
+        """
         now = now or Plan()
         self._finish(None, may_go_on=is_cut_off or not now.is_idle)
         if is_cut_off and now.has_runs:
             self._miss_runs(self.numbering.last, now)
         elif is_cut_off:
             self._assembly.remark(UNHEARD, is_loss=True)
+        lead = {kind: [it.frame for it in ticks if it.plan.run == now.run] for kind, ticks in self._lead.items()}
         self._set_lead_aside("the bridge stopped before any projections followed", is_loss=False)
         self._end_run()
         self._report_unseen_runs(now.run)
         self._leftovers.report()
+        return lead
+
+    @property
+    def is_lead_over(self) -> bool:
+        """The latest frame is proved to end the leading flats or darks that it is of."""
+        return bool(self.numbering.last and self._lead_end == self.numbering.last.position + 1)
+
+    def take_up(self, lead: dict[FrameKind, list[Frame]], latest: Tick, is_over: bool) -> None:
+        """What `stop` gave an earlier bridge, whose `latest` frame was the same. The timeline recalls any edit."""
+        if lead:
+            self._taken_up, self._lead_end = latest, latest.position + 1 if is_over else None
+        for kind, frames in lead.items():
+            marks, first = replace(latest.marks, kind=kind), latest.position - len(frames)
+            self._lead[kind] = [
+                replace(latest, frame=it, marks=marks, position=i) for i, it in enumerate(frames, first)
+            ]
+            self._run = latest.plan.run
 
     def was_out_of_reach(self, since: Plan, now: Plan) -> None:
         """For a camera of which no frame has come yet. The plans have tomoscan's state."""

@@ -6,7 +6,7 @@ The two come on connections of their own, from machines with clocks of their own
 
 import math
 from collections.abc import Iterable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from slicefarm.bridges.pixels import UnusableError
@@ -19,6 +19,7 @@ from slicefarm.bridges.pva.plan import (
     plan_from,
 )
 
+_OF_A_SCAN = (*ANGLE_VARIABLES, *REFERENCE_VARIABLES)
 _NARROW_S = 0.5
 """tomoscan takes longer than this from its start to its first projection."""
 _LATENCY_S = 0.3
@@ -80,6 +81,10 @@ class _Run:
     end: Span | None = None
     edited: str | None = None
     """A variable of the scan that was changed after the start. Nothing shows whether tomoscan had read it by then."""
+    as_read: dict[str, object] = field(default_factory=dict)
+    """What an earlier start of the bridge knew of its variables."""
+    stamp_s: float | None = None
+    """That of its start, if it was under way when the bridge first heard of tomoscan."""
     unseen_delay_s: float = 0
     """How much earlier than they seem its frames may have been taken, if they were the first to show the clock."""
 
@@ -100,6 +105,8 @@ class Timeline:
         self._has_signal, self._clock = False, _CameraClock()
         self._dated: tuple[float, Span] | None = None
         """The stamp and the span of the last change that was heard promptly."""
+        self._first_stamps = dict[str, float]()
+        """When the variables of a scan were last written before the bridge heard them."""
 
     @property
     def unheard(self) -> list[str]:
@@ -121,13 +128,15 @@ class Timeline:
         span = self._narrowed(span, stamp_s if before is not None else None)
         run = self._runs[-1] if self._runs and not self._runs[-1].end else None
         if name == "StartScan":
-            self._has_signal = True
+            is_first, self._has_signal = not self._has_signal, True
             if run:
                 run.end = span
             if value != "Done":
                 self._open(span)
+                self._runs[-1].stamp_s = stamp_s if is_first else None
         elif before is None:
             self._settled[name], self._plan = value, None
+            self._first_stamps |= {name: stamp_s} if stamp_s and name in _OF_A_SCAN else {}
         else:
             self._edits.append((span, name, value))
 
@@ -173,6 +182,8 @@ class Timeline:
         plan = self._plan or self._settled_plan()
         if missing := self.unheard or (["StartScan"] if self._has_signal and not self.is_in_touch else []):
             doubt = f"there is no word from {', '.join(missing)}."
+        if run and not run.edited:
+            run.edited = self._changed_since(run.as_read) if run.as_read else self._written_since(run.stamp_s)
         if run and run.edited and has_angle:
             advice = advice_on_edit(run.edited, self._settled | self._given)
             doubt = doubt or f"{run.edited} was changed between the scan's start and its first projection.{advice}"
@@ -182,6 +193,31 @@ class Timeline:
         """Only what it says of tomoscan's state is of use."""
         run = self._runs[-1] if self._runs and not self._runs[-1].end else None
         return replace(self._state(run, Plan()), run=self._number)
+
+    def as_read(self) -> dict[str, object]:
+        """For `recall`: the variables of the latest run, once it has taken a frame. An edited one is None."""
+        run = self._runs[-1]
+        plain = {name: it for name in _OF_A_SCAN if isinstance(it := self._settled.get(name), int | float | str)}
+        return plain | run.as_read | ({run.edited: None} if run.edited else {})
+
+    def recall(self, as_read: dict[str, object]) -> None:
+        """The run under way began before this start of the bridge, which hears only the variables' present values."""
+        self._runs[-1].as_read = as_read
+
+    def _changed_since(self, as_read: dict[str, object]) -> str | None:
+        changed = [name for name, value in as_read.items() if self._settled.get(name, value) != value]
+        step, then = self._settled.get("RotationStep"), self._given | self._settled | as_read
+        is_own_step = "InterlacedMode" in then or is_rounded_step(step, then)
+        return next((name for name in changed if not (name == "RotationStep" and is_own_step)), None)
+
+    def _written_since(self, started_s: float | None) -> str | None:
+        """The value that tomoscan read is gone, so only a step that is rounded, and at once, passes for its own."""
+        for name, stamp_s in self._first_stamps.items() if started_s else ():
+            is_prompt = (later_s := stamp_s - (started_s or 0)) < _WRITE_BACK_S
+            is_unused = name == "RotationStep" and "InterlacedMode" in self._settled
+            if later_s > 0 and not (is_unused or (is_prompt and self._may_be_rounded(name, self._settled[name]))):
+                return name
+        return None
 
     def _state(self, run: _Run | None, plan: Plan) -> Plan:
         if not self._has_signal:
@@ -226,7 +262,7 @@ class Timeline:
             if span.until_s <= before_s:
                 self._settled |= {name: value for _, name, value in self._edits[applied:count]}
                 doubt, applied, self._plan = None, count, None
-                if run and is_edit and name in (*ANGLE_VARIABLES, *REFERENCE_VARIABLES):
+                if run and is_edit and name in _OF_A_SCAN:
                     run.edited = name
             elif span.since_s < taken.until_s and (may_be_later or not is_for_next):
                 matters = has_angle or name not in ANGLE_VARIABLES

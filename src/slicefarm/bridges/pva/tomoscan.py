@@ -43,6 +43,11 @@ class Tomoscan:
         """It may have started a scan of which the timeline knows nothing."""
         return "StartScan" in self._lost_s
 
+    @property
+    def started_s(self) -> float | None:
+        """When `StartScan` was last written, by its IOC's clock."""
+        return self._stamps.get("StartScan")
+
     def subscribe(self, context: Any, stack: contextlib.ExitStack, wake: Callable[[], object]) -> None:
         self._context, self._wake, self._stack = context, wake, stack
         for name in self._channels:

@@ -3,7 +3,7 @@
 import asyncio
 
 from aiohttp import web
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from slicefarm.coordinator.api.requests import count
 from slicefarm.coordinator.core.scan_values import UNLOADABLE
@@ -38,10 +38,11 @@ async def list_scans(term: Term, request: web.Request) -> web.Response:
 
 
 async def _statuses(term: Term, headers: dict[str, Header]) -> list[ScanStatus]:
-    statuses = []
+    statuses, resuming = [], term.farm.frames.resuming()
     for name, header in headers.items():
         if status := term.farm.statuses.stored(header):
-            statuses.append(shortened(status))
+            has_resumed = status.state == "stalled" and header.id in resuming
+            statuses.append(shortened(replace(status, state="acquiring") if has_resumed else status))
         else:
             try:
                 statuses.append(shortened(await term.status(name, listing_frames=False)))

@@ -44,7 +44,7 @@ def in_turn(handler: TermHandler) -> TermHandler:
     async def handle(term: Term, request: web.Request) -> web.Response:
         until_s, readers = time.monotonic() + _TURN_WITHIN_S, term.farm.fleet.meters.readers
         if pause_s := readers.pause_s:
-            readers.pausing += (is_let_in := not readers.is_crowded)
+            is_let_in = readers.let_in()
             try:
                 await asyncio.sleep(pause_s)
             finally:
@@ -193,7 +193,11 @@ def redirect(
     if not holders:
         raise unavailable("No store that holds this was heard from just now.")
     held = Counter(store for other in others.values() for store in other.holders)
-    holders.sort(key=lambda store: (fleet.stores[store].node.zone != "tier", -held[store], random.random()))
+
+    def rank(name: str) -> tuple[bool, bool, int, float]:
+        return fleet.stores[name].node.zone != "tier", not fleet.stores[name].hears_us, -held[name], random.random()
+
+    holders.sort(key=rank)
     beside = [blob_name(p, r.digest) for p, r in others.items() if holders[0] in r.holders or not r.holders]
     name, archived = blob_name(place, record.digest), not record.holders
     link = Link(scan_id, name, holders, dict(headers), size, archived, None if packed_with is None else beside)

@@ -28,6 +28,7 @@ from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.core.stored import Stored
+from slicefarm.coordinator.core.unlisted import Unlisted
 from slicefarm.coordinator.core.writes import FORMAT_MARK, Run, Write
 from slicefarm.model.api import Absent
 from slicefarm.model.changes import PLACES_KEY, Changes, Nodes
@@ -121,6 +122,7 @@ class Catalog(CatalogView):
             if key.startswith(LOST_PREFIX)
         }
         self.writes: deque[Write] = deque()
+        self.unlisted = Unlisted(values, self.writes)
         self.unsettled_reruns: set[str] = set()
         """They get no work until they are in the ledger. Slices under an id that a crash lost would stay for ever."""
         self.free_names: dict[str, None] = {}

@@ -89,6 +89,7 @@ class Farm:
         take_over_members(catalog, fleet)
         self.logbook = logbook = Logbook(catalog, clock)
         self.audits = audits = Audits()
+        self.unlisted = catalog.unlisted
         self.losses = losses = Losses(catalog, notes)
         self._silences = Silences(catalog, fleet, config.repair_after_s)
         self.findings, self.forgotten = Findings(), Forgotten(catalog, fleet.stores)
@@ -141,7 +142,7 @@ class Farm:
             clock,
         )
         self.frames = Frames(self.segments, self.volumes, catalog, fleet, leasing, audits, self.clocks, clock)
-        self.joins = Joins(catalog, fleet, self.clocks, clock)
+        self.joins = Joins(catalog, fleet, audits, self.clocks, clock)
         self.publishing = Publishing(
             catalog,
             fleet,
@@ -275,7 +276,8 @@ class Farm:
         else:
             self.audits.survey_due |= self.fleet.store_reported(report)
         for scan_id in report.to_repair:
-            self.audits.add(scan_id, repair=True)
+            if scan_id not in self.losses.without_manifest.values():  # Or each audit's own read would ask for the next.
+                self.audits.add(scan_id, repair=True)
         for scan_id in report.to_tidy:
             if scan_id not in self.catalog.running:
                 self.audits.add(scan_id)  # An active scan gets its audit when it ends or stalls.

@@ -150,6 +150,11 @@ class Store:
         """Less the copies of upkeep that its report may not show yet."""
         return max(0, self.report.free_bytes - self._incoming_bytes - sum(self._unreported_bytes)) if self.report else 0
 
+    @property
+    def hears_us(self) -> bool:
+        """It has reported again, which it does only after an answer. One report can get through a one-way cut."""
+        return self.heard_s > self.up_since_s
+
     def reported(self, report: StoreReport, now_s: float) -> None:
         if self.report and report.held_back_s - self.report.held_back_s > max(HEARTBEAT_S, now_s - self.heard_s) / 10:
             self.queued_at_s = now_s
@@ -286,7 +291,8 @@ class Fleet:
         self._idle_hold_s = min(_LONGEST_IDLE_HOLD_S, max(self.hold_s, len(self.workers) / _IDLE_REPORTS_PER_S))
         on_time = [worker.report for worker in self.healthy_workers() if not worker.late and worker.report.behind_link]
         troubled = held_up or any(not self.stores[name].lost for name in self.stores_down)
-        self.meters.time_passed(elapsed_s, on_time, self.store_cores(), troubled)
+        able = (it.node.name for it in self.tier_in_use() if it.report and it.report.takes_writes and it.free_bytes > 0)
+        self.meters.time_passed(elapsed_s, on_time, self.store_cores(), troubled or self.members.machines(able) < 2)
         newly_lost = [s for s in self.stores.values() if not s.lost and self.now_s - s.heard_s > STORE_LOST_S]
         for store in newly_lost:
             store.lost = True

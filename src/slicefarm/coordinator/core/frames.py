@@ -84,6 +84,10 @@ class Frames:
             self._before_loading.remove(saved)
             self.reported(saved)
 
+    def resuming(self) -> set[str]:
+        """The ids of scans that have got new frames, and wait to be loaded."""
+        return {outer_id(saved.scan_id) for saved in self._before_loading if saved.at}
+
     def reported(self, saved: SavedFrames) -> None:
         if not (scan := self._in_memory(saved.scan_id)):
             self._before_loading.append(saved)

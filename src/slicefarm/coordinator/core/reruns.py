@@ -13,6 +13,7 @@ from slicefarm.model.blanks import as_chosen, skipping_blanks
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.flips import require_same_flips
 from slicefarm.model.incomplete import doing_without, noting, series_without
+from slicefarm.model.joining import MAY_BE_MIXED, MIXED
 from slicefarm.model.measured import as_measured
 from slicefarm.model.metadata import joined
 from slicefarm.model.old_formats import (
@@ -33,6 +34,7 @@ from slicefarm.model.selection import turns
 from slicefarm.model.wedges import arc_deg
 
 _MOST_MISSING = 100_000
+_NO_DARKS = "There are no darks, so"
 _SEARCHED_ARC_DEG = 175
 _FEW_OTHERS = 0.1
 """Changing this share of the projections leaves a centre as it was."""
@@ -110,6 +112,8 @@ def plan_rerun(
     elif settings.center is not None:
         for doubt in kept.doubts if kept else _center_doubts(source):
             settings = settings if doubt in settings.notes else noting(settings, doubt)
+    if source.reason == MIXED or (source.header.joined and source.header.joined[1]):
+        settings = settings if MAY_BE_MIXED in settings.notes else noting(settings, MAY_BE_MIXED)
     origin = Origin(
         scan=source.name,
         scan_id=source.id,
@@ -233,9 +237,18 @@ def _with_references_of(lender: Queued, source: Queued, own: ScanSettings) -> tu
     require_same_flips(lender.name, theirs, own)
     if lender.missing_frames().keys() - {"projections"}:
         raise Problem(409, "frames_missing", f"{lender.name!r} lacks some of its flats or darks.")
+    darks = set(own.used("darks")).difference(source.missing_frames().get("darks", ()))
+    if not theirs.darks and any(own.position("darks", index) not in source.blanks for index in darks):
+        raise invalid(
+            f"{lender.name!r} has no darks, and a re-run cannot keep those of {source.name!r} with another scan's "
+            "flats. Name a scan that has both, or submit the frames again with --flats-from."
+        )
     fields = theirs.lending("flats") | theirs.lending("darks")
-    fields["notes"] = tuple(note for note in own.notes if not note.startswith((lent_note("flats"), lent_note("darks"))))
+    replaced = lent_note("flats"), lent_note("darks"), *[_NO_DARKS] * bool(theirs.darks)
+    fields["notes"] = tuple(note for note in own.notes if not note.startswith(replaced))
     settings = noting(replace(own, **fields), f"This re-run takes its flats and darks from {lender.name}.")
+    if own.darks and not theirs.darks:
+        settings = noting(settings, f"{_NO_DARKS} the dark level is taken as zero.")
     before, now = own.position("projections", 0), theirs.position("projections", 0)
     blanks = {position - before + now for position in source.blanks if position >= before}
     return settings, blanks | {position for position in lender.blanks if position < now}

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.core.borrowing import Borrowed, borrow
 from slicefarm.coordinator.core.queued import Queued
+from slicefarm.coordinator.core.stored import room_for
 from slicefarm.coordinator.core.unsaved import Unsaved
 from slicefarm.model.api import Publication
 from slicefarm.model.engines import AsIn08, for_engine
@@ -101,13 +102,14 @@ class ScanRecords(Queued):
         settings, ended = self.settings, self.header.ended
         if self.header.archive == "done":
             return 0
-        frames = 0 if self.origin else settings.frames - ended * len(self.unsaved)
-        slices = len(self.publications) if ended else settings.slices
-        return frames * settings.frame_bytes + slices * settings.packed_slice_bytes
+        frames = 0 if self.origin else settings.frames - len(self.unsaved)
+        written_bytes = frames * settings.frame_bytes + len(self.publications) * settings.packed_slice_bytes
+        return written_bytes + (not ended) * self.unwritten_bytes
 
     @property
     def unwritten_bytes(self) -> float:
-        return len(self.unsaved) * self.settings.frame_bytes + len(self.unpublished) * self.settings.packed_slice_bytes
+        frames_bytes = len(self.unsaved) * room_for(self.settings.frame_bytes)
+        return frames_bytes + len(self.unpublished) * room_for(self.settings.packed_slice_bytes)
 
     @property
     def waits(self) -> bool:
@@ -196,8 +198,9 @@ class ScanRecords(Queued):
         return frames, next_cursor
 
     def use_found_center(self) -> None:
+        """From the settings as acquired, as its workers do. The scan may yet take another engine."""
         if self.search and self.settings.center is None:
-            self._settings = with_found_center(self.settings, self.search.center)
+            self._settings, self._skipping = with_found_center(self.acquired, self.search.center), None
 
     def published(self, row: int) -> Record | None:
         return self.records.get(slot("slices", row))

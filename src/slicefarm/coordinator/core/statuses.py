@@ -16,7 +16,7 @@ from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.events import Upkeep
 from slicefarm.coordinator.core.upkeep.losses import Losses
-from slicefarm.model.api import ScanStatus
+from slicefarm.model.api import WAITS_FOR_FRAMES, ScanStatus
 from slicefarm.model.records import Header
 from slicefarm.model.segments import outer_id
 
@@ -43,7 +43,7 @@ class Statuses:
             return replace(status, warnings=[BLOCKED, *status.warnings])
         is_waiting = isinstance(scan, Series) and scan.awaits_frames and scan.volumes_left and not scan.volumes_due
         if is_waiting and scan.source and scan.source.state == "stalled":
-            wait = f"It waits for frames of {scan.source.name!r}, which has stalled. Resume, finish or cancel that."
+            wait = f"{WAITS_FOR_FRAMES} {scan.source.name!r}, which has stalled. Resume, finish or cancel that."
             return replace(status, warnings=[wait, *status.warnings])
         return replace(status, time_left_s=self._admission.time_left_s(scan, self._staffing.moving_scans()))
 

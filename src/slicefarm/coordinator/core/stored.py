@@ -1,5 +1,6 @@
 """What the ledger and upkeep know of a scan, a series or a segment. Each kind works out its own totals."""
 
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any, Self
@@ -17,6 +18,13 @@ from slicefarm.model.recipe import CenterSearch, Flaws, Origin, Recipe
 from slicefarm.model.records import MANIFEST_SLOT, Header, Record
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FrameKind, ScanSettings, group_of
+
+_PAGE_BYTES, _HEADS_BYTES, _INDEX_LINE_BYTES = 4096, 256, 128
+
+
+def room_for(size_bytes: float) -> int:
+    """What a frame or slice takes on a store if it comes alone, and so gets pages of its own."""
+    return math.ceil((size_bytes + _HEADS_BYTES) / _PAGE_BYTES) * _PAGE_BYTES + _INDEX_LINE_BYTES
 
 
 class Stored(ABC):

@@ -129,7 +129,8 @@ class Tails:
         tail_s = round(most_s, 2) if most_s < math.inf else None
         if tail_s is not None:
             self.count, self.sum_s = self.count + 1, self.sum_s + tail_s
-        self._catalog.change_header(scan, tail_s=tail_s, tail_from=None, least_tail_s=(least_s := round(least_s, 2)))
+        least_s = round(least_s, 2)  # Any manifest that it has by now lacks the tail, and needs a new label.
+        self._catalog.change_header(scan, tail_s=tail_s, tail_from=None, least_tail_s=least_s, is_labelled=False)
         if least_s > scan.declared.deadline_s:
             self._counters["missed_deadlines"] += 1
             text = f"Scan {scan.name!r} missed its {scan.declared.deadline_s:g} s deadline, with a tail of "

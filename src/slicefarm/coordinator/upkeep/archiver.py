@@ -117,6 +117,8 @@ class Archiver:
             raise unavailable("The archive has more of this scan than the ledger knows, so its scan.json is kept.")
         salvage = self._term.salvage
         if scan.header.phase != "complete" and await salvage.went_further(scan, await salvage.listings(scan.header)):
+            if scan.header.phase == "deleted":  # Its own manifest is further than that.
+                return
             raise unavailable(f"{WENT_FURTHER}.")
         if trouble := (
             await self._stores.check_archive(stores[0], ArchiveRequest(scan.id, [], described(scan)))

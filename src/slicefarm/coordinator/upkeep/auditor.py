@@ -42,11 +42,11 @@ from slicefarm.coordinator.core.upkeep.targets import Copy, Targets
 from slicefarm.coordinator.manifests import Written
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.copier import Copier
-from slicefarm.coordinator.upkeep.declarer import declare
+from slicefarm.coordinator.upkeep.declarer import declare, describe_moved
 from slicefarm.coordinator.upkeep.restored import Restored
 from slicefarm.coordinator.upkeep.scrubber import Scrubber
 from slicefarm.model.errors import Problem
-from slicefarm.model.records import MANIFEST_SLOT, Header, Record, blob_name
+from slicefarm.model.records import MANIFEST_SLOT, Header, Record, blob_name, blob_slot
 from slicefarm.model.segments import is_inner, outer_name
 from slicefarm.model.sidecars import SIDECAR_KINDS
 from slicefarm.net.complaints import Complaints
@@ -109,9 +109,9 @@ class Auditor:
             # Such as one that cannot read the scan's folder.
             unasked |= self._farm.fleet.stores.keys() - (listings.keys() & sound)
             is_back = any(sound.values())
-            is_lost = (
-                not is_back and unasked.isdisjoint(could_have_it) and await self._restored.archived(header) is not None
-            )
+            is_lost = not is_back and unasked.isdisjoint(could_have_it)
+            if is_lost and self._farm.config.archive_dir:
+                is_lost = not await salvage.archive_may_have_manifest(header)
             self._farm.losses.manifest_missing(name, is_lost, records)
         else:
             self._farm.losses.unreadable(name, False, MANIFEST_SLOT, failure.detail)
@@ -242,6 +242,7 @@ class Auditor:
             return Outcome(again_in_s=0, at_risk=None)
         relied_on = repairs.relied_on(records, listings, self._copier.slices_copied.pop(scan.id, ()))
         repairs.put_off(await self._unproven(scan, relied_on))
+        await describe_moved(self._term, scan, {slot: records[slot] for slot in repairs.holders})
         spared = await self._restored.spare_for_rebuild(scan, repairs, listings) if began.ended else set()
         repairs.copies += self._hand_over(scan.id, repairs.only_damaged(listings) | spared, listings, targets)
         absences = Absences.in_plan(repairs, was_lost=scan.name in self._farm.losses.lost)
@@ -286,6 +287,9 @@ class Auditor:
             await self._term.settle()
         all_dropped = await self._copier.drop(scan.id, repairs.drops, listings) and not repairs.unproven
         copied = await self._copier.take_a_round(scan.id, repairs.copies, time.monotonic() - began_s)
+        if copied and not began.ended:  # A new disk under an old name changes no record.
+            made = ((slot, it.target) for it in repairs.copies if (slot := blob_slot(it.blob)) in records)
+            await describe_moved(self._term, scan, {it: records[it] for it, to in made if to in records[it].holders})
 
         self._farm.findings.lacks_no_copy(scan.name)
         if not copied:

@@ -15,7 +15,7 @@ from slicefarm.coordinator.upkeep.drainer import Drainer
 from slicefarm.coordinator.upkeep.eraser import Eraser
 from slicefarm.coordinator.upkeep.scrubber import Scrubber
 from slicefarm.coordinator.upkeep.surveyor import IDLE_S, Surveyor
-from slicefarm.coordinator.upkeep.tombstones import keep_spreading_tombstones
+from slicefarm.coordinator.upkeep.tombstones import keep_spreading_tombstones, learn_of_later_deletions
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import Header
 from slicefarm.net.complaints import Complaints
@@ -41,6 +41,7 @@ class Caretaker:
     async def run(self) -> None:
         while not self._farm.staffing.admitting:  # Stores are still reporting in.
             await asyncio.sleep(IDLE_S)
+        await learn_of_later_deletions(self._term)
         await run_together(
             self.surveyor.run(),
             self.drainer.run(),

@@ -1,8 +1,13 @@
-"""Keeps the stores' declaration of a scan that has not ended up to date. Stores write the first one themselves."""
+"""Keeps what the stores know of a scan that has not ended up to date. They write its first declaration themselves.
+
+Release 0.9.0 writes no sidecars, and repairs none. So until the upgrade is final, only the leader that has prepared a
+scan for `rebuild` counts on that.
+"""
 
 import contextlib
+from collections import Counter
 from collections.abc import Mapping
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
 
 from msgspec.structs import replace
 
@@ -14,11 +19,15 @@ from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.repair import sound_copies, spares
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem
-from slicefarm.model.segments import is_inner
+from slicefarm.model.records import Record
+from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.model.segments import is_inner, outer_id
 from slicefarm.model.sidecars import Declaration, takes_frames
+from slicefarm.model.versions import SIDECARS
 from slicefarm.net.hedging import Hedger
 
 _declared = WeakKeyDictionary[Series, object]()
+_publications_owed = WeakSet[Stored]()
 
 
 async def declare(term: Term, scan: Stored, listings: Mapping[str, Listing]) -> None:
@@ -27,24 +36,53 @@ async def declare(term: Term, scan: Stored, listings: Mapping[str, Listing]) -> 
         return
     if term.farm.catalog.indexes.may_lack_records(header) and not sound_copies(listings):
         return  # It may have been deleted since the backup, and a new folder would contradict that.
-    lacking = list[BlobBatch]()
-    is_first_rest = takes_frames(header) and header.phase == "stalled" and not header.is_labelled
+    lacking, is_final = list[BlobBatch](), term.stores.handshake.version >= SIDECARS
+    is_unprepared = takes_frames(header) and not header.is_labelled
+    if is_unprepared and not (is_final and header.software):
+        _owe_publications(term, scan)
+    is_due = is_unprepared and (header.phase == "stalled" or (is_final and scan.declared.measured_angles))
+    term.farm.findings.prepared.discard(scan.id)
     if _is_worth_declaring(scan) and not is_inner(scan.id):
         latest = latest_declaration(sound_copies(listings, "declaration"))
-        with contextlib.suppress(Problem):  # The repairs of frames must not wait for it.
+        try:
             if isinstance(scan, Series):
                 told = await read_declaration(term, scan.id, listings)
                 if (declaration := _brought_up_to_date(term, told, scan)).gist != (told and told.gist):
                     lacking.append(pack_declaration(declaration, latest))
             elif f"declaration/{(plain := _plain(term, scan)).least_number}" not in spares(listings, "declaration"):
                 lacking.append(pack_declaration(plain))
-    if is_first_rest and (angles := {slot: it for slot, it in scan.records.items() if it.angle_deg is not None}):
-        lacking.append(pack_records("angles", angles))  # Stores of 0.9.0 saved none.
+        except Problem:  # The repairs of frames must not wait for it.
+            is_due = False
+    if is_due and (frames := _frames_among(scan.records)):
+        batch = pack_records("winners", frames)
+        lacking += [batch] * sound_copies(listings, "winners").keys().isdisjoint(batch.blobs)
     with contextlib.suppress(Problem):  # The stores may be full.
         for batch in lacking:
             await _write(term, scan, batch, listings)
-        if is_first_rest and scan.header.phase == "stalled":
-            term.farm.upkeep.scan_declared(scan)
+        if is_due and scan.header.phase == header.phase:
+            term.farm.upkeep.scan_prepared(scan, for_good=is_final)
+
+
+async def describe_moved(term: Term, scan: Stored, moved: Mapping[str, Record]) -> None:
+    """Their receipts stay behind on the stores that they are leaving, or have gone with a disk."""
+    if takes_frames(scan.header) and (frames := _frames_among(moved)):
+        with contextlib.suppress(Problem):  # Their own copies come first.
+            await term.manifests.write_sidecar(scan, pack_records("winners", frames))
+            term.farm.audits.add(scan.id)  # That looks after its copies.
+
+
+def _frames_among(records: Mapping[str, Record]) -> dict[str, Record]:
+    return {slot: records[slot] for slot in sorted(records) if slot.startswith(FRAME_KINDS)}
+
+
+def _owe_publications(term: Term, scan: Stored) -> None:
+    """A leader of 0.9.0 may have given them to a reader."""
+    if scan not in _publications_owed:
+        _publications_owed.add(scan)
+        slices = (int(slot.removeprefix("slices/")) for slot in scan.records if slot.startswith("slices/"))
+        rows = scan.volume_settings.slices
+        for number, count in Counter(each // rows for each in slices).items():
+            term.farm.unlisted.add(outer_id(scan.id), number, count)
 
 
 async def declare_at_once(term: Term, series: Series) -> None:

@@ -18,6 +18,7 @@ from slicefarm.coordinator.upkeep.surveyor import SCANS_A_PAGE, Surveyor
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.stores import DRAINS_VALID_S
 from slicefarm.model.records import Header
+from slicefarm.model.segments import outer_id
 from slicefarm.net.complaints import Complaints
 
 log = logging.getLogger(__name__)
@@ -74,7 +75,7 @@ class Drainer:
         """No audit moves these folders. They stay, and count until two other machines have all their blobs."""
         farm, left = self._farm, list[str]()
         reliance = self._reliances.get(store)
-        for scan_id in farm.forgotten.on(store):
+        for scan_id in await self._still_needed(farm.forgotten.on(store)):
             if not reliance:
                 await self._hand_over(scan_id, False)
             elif scan_id in reliance.handed_over:
@@ -84,6 +85,15 @@ class Drainer:
                 continue
             left.append(scan_id)
         return left
+
+    async def _still_needed(self, folders: list[str]) -> list[str]:
+        """A rebuild may have brought their scans back, and those may have been archived or deleted since."""
+        headers = (await self._term.history.named({*folders, *map(outer_id, folders)})).values() if folders else ()
+        archived, deleted = (
+            {it.id for it in headers if it.in_archive},
+            {it.id for it in headers if it.phase == "deleted"},
+        )
+        return [each for each in folders if each not in archived and outer_id(each) not in deleted]
 
     def _alone_is_unheard(self, store: str, scan_id: str) -> bool:
         """Otherwise both copies of some blob in that folder may be out of reach."""

@@ -1,12 +1,15 @@
 """Publications keep their numbers through the ledger's loss: the stores learn of them before any reader does.
 
 A manifest has them all. Until there is one, they go into sidecars as readers ask, and a rebuild publishes those again.
+Full or bad disks must still be read. The ledger then notes that the stores are owed a sidecar, until one takes it.
 """
 
 import asyncio
+import logging
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
+from typing import NoReturn
 from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
@@ -19,13 +22,18 @@ from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.repair import sound_copies
+from slicefarm.coordinator.series import GONE
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.declarer import declare_at_once
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.placement import Offer, place
 from slicefarm.model.records import Record, blob_name, blob_slot
 from slicefarm.model.segments import Kind, is_inner, kind_and_number, outer_id
 from slicefarm.model.sidecars import Listed, ListedVolume
+from slicefarm.net.complaints import Complaints
+
+_RETRY_S = 0.5
 
 
 @dataclass
@@ -41,12 +49,43 @@ _saved = WeakKeyDictionary[Stored, _Saved]()
 
 
 async def make_lasting(term: Term, scan: Scan, count: int) -> None:
-    """Its first publications. It raises a 503 only if waiting helps, since full or bad disks must still be read."""
+    """Its first publications. It raises a 503 only if waiting helps."""
     try:
         await _save(term, scan, count)
     except Problem:
-        reports = [term.farm.fleet.stores[store].report for store in term.running_tier()]
-        if not scan.queued.header.ended and any(it and it.takes_writes and it.free_bytes > 0 for it in reports):
+        if any(it.free_bytes > 0 for it in _taking_writes(term)) and not scan.queued.header.ended:
+            raise
+        term.farm.unlisted.add(scan.queued.id, scan.number if isinstance(scan, Volume) else 0, count)
+
+
+async def keep_saving_unlisted(term: Term) -> NoReturn:
+    unlisted, complaints = term.farm.unlisted, Complaints(logging.getLogger(__name__))
+    while True:
+        await asyncio.sleep(_RETRY_S)
+        for (scan_id, number), count in list(unlisted.counts.items()):
+            try:
+                if _taking_writes(term):
+                    await _save_late(term, scan_id, number, count)
+                    unlisted.saved(scan_id, number, count)
+            except Exception as error:
+                complaints.add("Only the ledger has the order of some publications for now", error)
+                await asyncio.sleep(_RETRY_S)
+
+
+def _taking_writes(term: Term) -> list[StoreReport]:
+    staying = {*term.running_tier()} - term.farm.catalog.draining
+    return [it for store in staying if (it := term.farm.fleet.stores[store].report) and it.takes_writes]
+
+
+async def _save_late(term: Term, scan_id: str, number: int, count: int) -> None:
+    try:
+        for name, header in (await term.history.named([scan_id])).items():
+            if term.farm.catalog.indexes.may_lack_records(header):
+                return  # It may have been deleted since the backup, and a new folder would contradict that.
+            whole = await term.scan_or_series(name)
+            await _save(term, await term.series.volume(whole, number) if isinstance(whole, Series) else whole, count)
+    except Problem as problem:
+        if problem.code not in GONE:
             raise
 
 

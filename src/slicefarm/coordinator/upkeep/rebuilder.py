@@ -104,11 +104,14 @@ class _Rebuilder:
         await self._bury_all(it for it in in_use if not self._may_lack_a_user_of(it.scan_id))
         await term.series.claim_folders(buried)  # So that a deleted series' segments are erased too.
         await self._archive_again()
-        self._farm.findings.now_known(buried | {it.id for it in (await term.history.named(folders)).values()})
+        known = await term.history.named(folders)
+        self._farm.findings.now_known(buried | {it.id for it in known.values()})
+        await self._follow_renamed(known)
         if self._farm.config.archive_dir and _ARCHIVE not in self._progress.lacking:
             async with self._containing(_ARCHIVE):
                 if absence := await self._ask_archive(self._stores.why_second_tree_is_absent):
                     raise unavailable(absence)
+        await self._pass_over_the_deleted()
         if not self._progress.lacking:
             self._farm.upkeep.all_rebuilt()
             await term.settle()
@@ -131,6 +134,27 @@ class _Rebuilder:
         except Problem as problem:
             return problem.detail
         return next(iter(self._progress.left.values()), "")
+
+    async def _follow_renamed(self, headers: dict[str, Header]) -> None:
+        """A re-run's status must not speak of the scan that has taken its source's name."""
+        term = self._term
+        stems = tuple(name.rpartition("~")[0] for name, it in headers.items() if name.endswith(f"~{it.id}"))
+        for name, header in headers.items():
+            sources = filter(None, (header.rerun_of, header.flats_from))
+            if not is_inner(header.id) and any(each.startswith(stems) for each in sources):
+                with contextlib.suppress(Problem):  # An audit reports a scan that cannot be loaded.
+                    if origin := (rerun := await term.scan(name)).origin:
+                        source = await term.name_of(origin.scan, origin.scan_id)
+                        lender = origin.lender and await term.name_of(origin.lender, origin.lender_id)
+                        self._farm.upkeep.sources_renamed(rerun, source, lender)
+
+    async def _pass_over_the_deleted(self) -> None:
+        """A scan may be deleted while it is being rebuilt."""
+        progress = self._progress
+        headers = await self._term.history.named({*map(outer_id, progress.left)})
+        deleted = {header.id for header in headers.values() if header.phase == "deleted"}
+        progress.left = {item: why for item, why in progress.left.items() if outer_id(item) not in deleted}
+        progress.lacking = [item for item in progress.lacking if outer_id(item) not in deleted]
 
     async def _adopt_in_turn(self, folders: set[str]) -> None:
         async with _turns.setdefault(self._term, asyncio.Lock()):

@@ -7,6 +7,7 @@ from collections.abc import Mapping
 from slicefarm.blobs.protocol import (
     Listing,
 )
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan_values import build_scan
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.archiving import has_more_of
@@ -37,14 +38,12 @@ class Restored:
         Returns False, with nothing changed, if the archive has more of it and no manifest that agrees with the ledger.
         So it does if the archive does not take what the stores have got since, which is `unarchived`.
         """
-        ended: Stored | None = scan
         if (scan.header.is_series or is_inner(scan.id)) and await self._term.salvage.went_further(scan, {}, archived):
             self._complaints.add(WENT_FURTHER, scan.name)
             return False
-        if has_more_of(scan, archived):
-            values = await self._term.salvage.archived_manifest(scan.header, archived)
-            header = label.header if (label := Label.found_in(values or {})) else scan.header
-            ended = await asyncio.to_thread(build_scan, scan.name, header, values) if values else None
+        has_more = has_more_of(scan, archived)
+        found = await self._as_archived(scan, archived) if has_more or not scan.header.ended else None
+        ended = found if has_more else scan
         if self._farm.catalog.in_memory(scan.id) is not scan:
             return True  # Deleted meanwhile.
         if not ended or not scan.agrees_with(ended):
@@ -56,9 +55,16 @@ class Restored:
             self._farm.upkeep.scan_found_in_archive(scan, ended)
             self._scrubber.suspect(scan.name)
         else:
+            if found and scan.agrees_with(found) and isinstance(scan, Queued):
+                self._farm.upkeep.checks_found(scan, found.checks.stored)
             self._farm.lifecycle.scan_cancelled(scan)  # The next round knows of every frame that was saved meanwhile.
         self._term.act()
         return True
+
+    async def _as_archived(self, scan: Stored, archived: set[str]) -> Stored | None:
+        values = await self._term.salvage.archived_manifest(scan.header, archived)
+        header = label.header if (label := Label.found_in(values or {})) else scan.header
+        return await asyncio.to_thread(build_scan, scan.name, header, values) if values else None
 
     async def spare_for_rebuild(self, scan: Stored, repairs: Repairs, listings: Mapping[str, Listing]) -> set[str]:
         """What looks like orphans may have been saved after the ledger's backup. If so, it stays, and is returned."""

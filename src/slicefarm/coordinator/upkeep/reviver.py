@@ -25,7 +25,7 @@ from slicefarm.model.errors import unavailable
 from slicefarm.model.labels import Rebuilt
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import Record, ScanKeys
-from slicefarm.model.scan import MAX_NAME_LENGTH
+from slicefarm.model.scan import name_if_taken
 from slicefarm.model.segments import Door, Kind, is_inner, kind_and_number, whole_key
 from slicefarm.model.sidecars import Declaration, SidecarKind
 from slicefarm.net.tasks import all_of
@@ -71,8 +71,7 @@ class Reviver:
 
     async def _accept(self, declaration: Declaration) -> str:
         """A sender that found its scan gone may have taken the name again. The frames then come back under another."""
-        (group, own), suffix = declaration.name.split("/"), f"~{declaration.header.id}"
-        for name in (declaration.name, f"{group}/{own[: MAX_NAME_LENGTH - len(suffix)]}{suffix}"):
+        for name in (declaration.name, name_if_taken(declaration.name, declaration.header.id)):
             if not await self._term.entry(name):
                 self._farm.upkeep.declaration_found(replace(declaration, name=name))
                 await self._term.settle()
@@ -89,8 +88,7 @@ class Reviver:
             self._farm.lifecycle.search_ended(series, declaration.search)
             await term.settle()
             self._farm.lifecycle.search_settled(series)
-        for check in declaration.checks if declaration else ():
-            self._farm.upkeep.check_found(series, check)
+        self._farm.upkeep.checks_found(series, declaration.checks if declaration else ())
         await end_as_declared(term, series, declaration)
         found = [self._found[each] for each in sorted(segments, reverse=True) if each in self._found]
         with self._adopter.halting([series] if found else []):
@@ -152,7 +150,7 @@ class Reviver:
         if sought := receipts_to_seek(folder, versions):
             found, _ = await self._broadcast.ask("find receipts", lambda store: stores.find_receipts(store, sought))
             receipts.update(*found.values())
-        return await asyncio.to_thread(frames_among, folder, holders, versions, receipts)
+        return await asyncio.to_thread(frames_among, folder, holders, damaged, versions, receipts)
 
     async def _list(self, folder: str) -> dict[str, Listing]:
         listings, _ = await self._broadcast.list_scan(self._term.stores, folder)

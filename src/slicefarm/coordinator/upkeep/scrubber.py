@@ -157,10 +157,10 @@ class Scrubber:
         needed = {blob_name(slot, record.digest) for slot, record in scan.records.items()}
         left = sorted(needed.intersection(only or needed), key=lambda it: (it[0], len(it), it))  # As they lie there.
         rotten = self._rotten.get(scan.name, set()).difference(left)
-        description = None if only else described(scan)
+        description = None if only and not left else described(scan)  # A rebuild passes over a folder without it.
         if only:
             await self.collect_from_stores(scan, left)
-        else:
+        if description:
             await self._term.settle()  # A deposed leader would write the description of a scan that is deleted.
         while (left or description) and scan.header.phase != "deleted":
             batch = first_batch(left, size_in(scan))

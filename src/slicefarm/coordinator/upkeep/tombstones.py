@@ -18,6 +18,13 @@ log = logging.getLogger(__name__)
 _LOOK_S, _RETRY_S = 0.25, 15.0
 
 
+async def learn_of_later_deletions(term: Term) -> None:
+    """Before any audit, which would call those scans lost. Only a rebuild may act on them."""
+    if (indexes := term.farm.catalog.indexes).feed_start and not indexes.is_rebuilt:
+        listed, _ = await Broadcast(term.farm.fleet).ask("list its tombstones", term.stores.list_tombstones)
+        term.farm.losses.buried = {each.scan_id for some in listed.values() for each in some}
+
+
 async def keep_spreading_tombstones(term: Term) -> NoReturn:
     """Whenever a store has started or come back, since its disk may be new."""
     fleet, complaints, served = term.farm.fleet, Complaints(log), set[str]()

@@ -5,12 +5,15 @@ import statistics
 
 import numpy as np
 
+from slicefarm.engine.bad_projections import part_means
 from slicefarm.engine.center.mirror import FIXED_ONE
+from slicefarm.engine.verdicts import LINE_PARTS
 
 _DIMMER, _PLAINER, _MOST_PROBES = round(FIXED_ONE * math.log(5)), 5, 48
 _TYPICAL_SHARES = 0.146, 0.309, 0.472, 0.691, 0.882
 """Of the scan. They are uneven, so that bad frames at regular intervals cannot hit them all."""
 _OPAQUE, _DEEPEST, _LEAST_OPAQUE_SHARE = 6, 2, 0.002
+_END_PARTS, _SHADE = 3, 0.5
 
 
 def probes(count: int, widely: bool = False) -> set[int]:
@@ -32,6 +35,18 @@ def bad_frames(count: int, read: list[int], rows: list[np.ndarray], widely: bool
     bad = (clearest < usual[0] - _DIMMER * len(rows)) | (contrast * _PLAINER < usual[1])
     around = np.array([[-1, *read[:-1]], read, [*read[1:], count]]).T[bad].tolist()
     return tuple(sorted({k for before, own, after in around for k in (range(before + 1, after) if widely else [own])}))
+
+
+def may_be_blocked(lines: np.ndarray) -> bool:
+    """Whether a deep shadow comes or goes at an end of the rows. They are ln T, (frame, row, column).
+
+    The further apart the frames are, the more sound samples cast one too.
+    """
+    if lines.shape[2] < LINE_PARTS:
+        return False
+    steps = np.stack([rises := np.diff(part_means(lines), axis=0), -rises])
+    ends = np.maximum(steps[..., :_END_PARTS].min(axis=-1), steps[..., -_END_PARTS:].min(axis=-1))
+    return bool((ends > _SHADE + steps.min(axis=-1).clip(0)).any())  # A beam that drops dims every part.
 
 
 def has_opaque_part(lines: np.ndarray) -> bool:

@@ -87,7 +87,8 @@ def _likelier(changes: np.ndarray, blur: int, center: float, is_doubted: bool) -
     while 0 < best < len(odds) - 1 and (step := int(misfit[best - 1 : best + 2].argmin()) - 1):
         best += step  # Odds lean towards wide overlaps.
     own, far = np.abs(pairings / 2 - center) <= SURE_WITHIN, np.abs(pairings - pairings[best]) > rim
-    if not (0 < best < len(odds) - 1 and odds[best] > _PLAIN_ODDS + odds[own | far].max(initial=0)):
+    is_only, is_wrong = odds[best] > _PLAIN_ODDS + odds[own | far].max(initial=0), own.any() and is_refuted[own].all()
+    if not (0 < best < len(odds) - 1 and (is_only or (is_wrong and odds[best] > _PLAIN_ODDS))):
         return None
     beside = misfit.take([best - 4 * blur, best + 4 * blur], mode="clip").min()
     if samples[best] / 2 * (beside - misfit[best]) / allowed[best] < _PLAIN_ODDS:
@@ -102,11 +103,12 @@ def _likelier(changes: np.ndarray, blur: int, center: float, is_doubted: bool) -
     )
     likeness = (1 - left / shown).item()
     has_details = likeness > _LEAST_LIKENESS and likeness * likeness * samples[best] > 4 * _PLAIN_ODDS
-    if own.any() and is_refuted[own].all():
-        return Other(other, has_details)
+    if is_wrong:
+        return Other(other, bool(has_details and is_only))
     is_bolder = power[best] / allowed[best] > 2 * (power / allowed)[own].max(initial=1 if is_doubted else 5)
-    is_closer = own.any() and (misfit / allowed)[own].min() > _CLOSER * least / allowed[best]
-    return Other(other) if has_details and (is_bolder or is_closer) and (is_doubted or not own.any()) else None
+    worse = (misfit / allowed)[own].min() / (least / allowed[best]) if own.any() else 1
+    is_better = worse > _CLOSER or (is_bolder and worse > 1 / _CLOSER)
+    return Other(other, bool(is_better and (is_doubted or not own.any()))) if has_details else None
 
 
 def _leaves_noise(views: np.ndarray, pairing: int) -> bool:

@@ -8,6 +8,7 @@ Answers that the turning part of the views contradicts are dropped. One that det
 
 import functools
 import math
+import statistics
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
@@ -17,8 +18,9 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from slicefarm.engine.angles import cos_sin
+from slicefarm.engine.bad_projections import verdicts_on
 from slicefarm.engine.center.detail import tested
-from slicefarm.engine.center.looks import bad_frames, has_opaque_part, looks_of, probes, tamed
+from slicefarm.engine.center.looks import bad_frames, has_opaque_part, looks_of, may_be_blocked, probes, tamed
 from slicefarm.engine.center.mass import mass_match
 from slicefarm.engine.center.matching import BORNE_OUT, ROW_EVIDENCE, Facing, least_blur
 from slicefarm.engine.center.mirror import Match
@@ -31,6 +33,8 @@ from slicefarm.engine.chosen import ReadBand, reading_chosen
 from slicefarm.engine.flat_field import SHADED, FlatField, flat_field, least_beam, no_references
 from slicefarm.engine.full_turn import check_axis, is_stitched, refuse_if_full_turn
 from slicefarm.engine.medians import middle, running_median, scatter
+from slicefarm.engine.opening import longest_run
+from slicefarm.engine.verdicts import GOOD
 from slicefarm.model.engines import AsIn09
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.scan import BLOCK_ROWS, FrameKind, ScanSettings
@@ -44,6 +48,7 @@ READERS = 3 * FEW_BLOCKS
 MOST_RESTARTS, EXACT_RESTARTS = 5, 3
 MOST_EXPOSURES: dict[FrameKind, int] = {"darks": 5, "flats": 10}
 FRAMES_IN_A_VIEW, MOST_FRAMES = (2, 8, 32), 96
+JUDGED_AT_ONCE = 512
 FEW_DIRECTIONS, MANY_DIRECTIONS = 4, 48
 JOINT_EVIDENCE, AMPLE_EVIDENCE = 11, 200
 WIDEST_GAP_DEG, WIDEST_WEIGHED_GAP_DEG = 30, 80
@@ -183,6 +188,8 @@ def _search(
     screened = sorted(probes(len(angles_deg), widely).union(*(choice.frames for choice in choices)))
     frames = sorted({*screened, *weighed})
     by_block, by_row = dict[int, dict[int, _Row]](), dict[int, tuple[Match | None, Match | None]]()
+    may_jump, shaded = not settings.keep_bad_frames and longest_run(settings), dict[int, FlatField]()
+    unblocked = None
 
     def read(blocks: list[int]) -> dict[int, _Row]:
         """Only the reading is shared out. Threads that computed would mostly wait for the interpreter."""
@@ -199,6 +206,8 @@ def _search(
             for block in some:
                 lines = fields[block].logarithms(coming.pop(("projections", block)).result())
                 opaque.append(has_opaque_part(lines))
+                if may_jump and may_be_blocked(lines):
+                    shaded[block] = fields[block]
                 lines = tamed(lines) if tame else lines
                 by_block[block] = _averaged_rows(
                     settings, fields[block], lines, choices, screened, weighed, bands[block]
@@ -228,10 +237,17 @@ def _search(
                     matches.update({row: match._replace(center=match.center - shift)} if match else {})
             looks += (own.looks for own in new.values())
             bad = bad_frames(len(angles_deg), screened, looks, widely) * (not settings.keep_bad_frames)
+            is_plain = bool(bad)
+            if not bad and (lit := [block for block, field in shaded.items() if field.beams().max() >= least]):
+                block, may_jump = statistics.median_low(lit), False
+                bad = _left_out(settings, read_band, shaded[block], block, frames, len(angles_deg))
+                shaded.clear()
             if bad and restarts < MOST_RESTARTS and len(set(np.delete(settings.angles_deg, bad))) > 1:
                 fewer = replace(settings, skip_projections=bad)
                 how = most_directions, restarts + 1, weigh, count and max(2, count - len(bad)), tame
-                return _search(fewer.chosen, reading_chosen(fewer, read_band), *how)
+                unblocked = _search(fewer.chosen, reading_chosen(fewer, read_band), *how)
+                if is_plain or not unblocked[0].doubt:  # Otherwise the open part of those views may show more.
+                    return unblocked
 
     together = Facing.joined([own.facing for own in seen.values()])
     if len(turning) < min(ENOUGH_ROWS, len(seen)):  # A few may have matched by chance.
@@ -283,9 +299,31 @@ def _search(
     if is_open or not (search.doubt or is_weighed):
         search, other = tested(search, *_witnesses(search.center, seen, shifts, rows), is_open)
         rival = other if rival is None else rival
+    if unblocked and not settings.is_full_turn:
+        if not search.doubt and rival is None:
+            search = found(search.center, "it rests on views that are partly blocked", search.spread, search.by_row)
+        elif not _found_nothing(settings, unblocked[0]):
+            return unblocked
     lopsided = _lopsidedness(together.views[choices[-1]][..., together.lit.start : together.lit.stop])
     is_clear = turns_clearly and rival is None and not (search.doubt or settings.is_full_turn or any(opaque))
     return search, lopsided, rival, is_clear or (search is nothing and len(seen) > FIRST_BLOCKS)
+
+
+def _left_out(
+    settings: ScanSettings, read_band: ReadBand, field: FlatField, block: int, used: list[int], count: int
+) -> tuple[int, ...]:
+    """Those of the first `count` projections that most lit rows of this block leave out of their sums for a jump, if
+    the search has `used` any of them. That takes all projections, so it first looks at some."""
+    rows, frames = _rows_of(settings, block), list(range(count))
+    some = sorted({*used, *_spread_over(frames, MOST_FRAMES)})
+    if not may_be_blocked(field.logarithms(read_band("projections", some, rows))):
+        return ()
+    pieces = (read_band("projections", frames[first:][:JUDGED_AT_ONCE], rows) for first in frames[::JUDGED_AT_ONCE])
+    readings = np.concatenate([field.readings(piece) for piece in pieces])
+    plain, all_rules = (verdicts_on(readings, longest) != GOOD for longest in (0, longest_run(settings)))
+    lit, _ = _lit_part(field, np.arange(len(rows)))
+    gone = tuple(np.flatnonzero(2 * (all_rules & ~plain)[:, lit].sum(axis=1) >= len(lit)).tolist())
+    return () if set(gone).isdisjoint(used) else gone
 
 
 def _witnesses(
@@ -348,11 +386,15 @@ def _by_outlines(settings: ScanSettings, read_band: ReadBand, first: CenterSearc
         search, _, rival, _ = _search(own, read_band, directions, count=count, tame=True)
         if not search.doubt and rival is None:
             is_inner = NEAR_EDGE < search.center / settings.columns < 1 - NEAR_EDGE
-            is_only = not first.by_row and first.center == (settings.columns - 1) / 2
+            is_only = _found_nothing(settings, first)
             return (
                 Other(search.center, is_only) if is_inner and abs(search.center - first.center) > SURE_WITHIN else None
             )
     return None
+
+
+def _found_nothing(settings: ScanSettings, search: CenterSearch) -> bool:
+    return not search.by_row and search.center == (settings.columns - 1) / 2
 
 
 def _shift(settings: ScanSettings, row: float) -> float:

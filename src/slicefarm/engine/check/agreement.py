@@ -40,7 +40,7 @@ _MOST_OVER_AIR = 8
 """So few bins may show only one part in so many of the stripes' variation."""
 _DETAILS = 24
 """So many of them fit across the view."""
-_LASTING, _AS_LASTING = 0.35, 0.75
+_LASTING, _AS_LASTING = 0.35, 0.85
 """The least correlation of neighbours' grain, and the share of it that opposite views must have."""
 NEAR_MIDDLE = 0.15
 """Of the width."""

@@ -149,7 +149,9 @@ def _by_views(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None) 
     is_mirrored = views.has_mirrored_details(_LEAST_OVERLAP) if is_plain else None
     is_centred = not settings.is_full_turn if center is None else abs(center / settings.columns - 0.5) < NEAR_MIDDLE
     if is_plain and is_centred and is_mirrored is not False and settings.slices >= _ROWS_FOR_GRAIN:
-        is_mirrored = is_mirrored if (by_grain := views.has_mirrored_grain()) is None else by_grain
+        if (by_grain := views.has_mirrored_grain()) and is_mirrored and _edge_on(lines).any():
+            symptoms.pop("unmirrored", None)  # A long plate changes more in one step than the coarser test allows.
+        is_mirrored = is_mirrored if by_grain is None else by_grain
     if is_mirrored is False and not (symptoms or by_mirror or by_turning):
         symptoms["unmirrored"] = 1
     if center is None and settings.is_full_turn and sinogram.projections < settings.angles:

@@ -9,9 +9,11 @@ import math
 import numpy as np
 
 from slicefarm.engine.plan import Plan
-from slicefarm.engine.rounding import allowed_change
+from slicefarm.engine.rounding import allowed_change, change_lost_in
 from slicefarm.engine.sectors.codec import PATCH_FLOATS, usable
 from slicefarm.engine.sectors.course import Course
+from slicefarm.engine.sectors.noise import rounds_by_noise
+from slicefarm.model.scan import ScanSettings
 
 CELLS_SHARE = 0.62
 """Of the allowed change. The pixels' rounding takes what is left, so a forecast may be half as large again."""
@@ -22,11 +24,14 @@ _IN_THE_CIRCLE = 0.8
 _BULK_SAMPLES = 4
 """They hold most of a sample that fills the view."""
 _MOST_PAIRS = 64
+_MOST_STEPS = 4e8
+"""In a slice's RMS. The largest cell is about that, and a code holds five times as many."""
 
 
 class Budget:
-    def __init__(self, course: Course, rows: int, patches: int, tolerance: float) -> None:
-        self._course, self._patches, self._tolerance = course, patches, tolerance
+    def __init__(self, course: Course, rows: int, patches: int, settings: ScanSettings) -> None:
+        self._course, self._patches, self._tolerance = course, patches, settings.tolerance
+        self._by_noise = rounds_by_noise(settings)
         self._outer, self._outer_patches = np.zeros(rows), 0
         self.inner, self.coded, self.spent = np.zeros((3, rows))
         """The energy near the origin, the most in all that a step was chosen for, and the squared change so far."""
@@ -50,8 +55,12 @@ class Budget:
         """The first cells are taken to hold nothing but noise."""
         energy = self.inner + (self.outer if self._outer_patches else _IN_THE_CIRCLE * noise)
         self.coded = np.maximum(self.coded, energy)
-        pairs = zip(np.sqrt(energy).tolist(), np.sqrt(roughness).tolist(), strict=True)
-        return self.steps_for(CELLS_SHARE * np.array([allowed_change(self._tolerance, *pair) for pair in pairs]))
+        changes = [
+            (allowed_change(self._tolerance, rms, rough), change_lost_in(own, self._tolerance, rms))
+            for rms, rough, own in np.sqrt([energy, roughness, noise * self._by_noise]).T.tolist()
+        ]
+        usual, quiet = self.steps_for(CELLS_SHARE * np.array(changes).T)
+        return np.asarray(np.minimum(usual, np.maximum(quiet, usable(np.sqrt(energy) / _MOST_STEPS))))
 
     def steps_for(self, change: np.ndarray, patches: int = 0) -> np.ndarray:
         """If all patches had them, or so many, they would change the slices by this RMS."""

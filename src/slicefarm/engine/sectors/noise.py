@@ -12,15 +12,24 @@ from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.medians import middle, scatter
 from slicefarm.engine.ramp import passed
 from slicefarm.engine.tables import shared
+from slicefarm.model.engines import AsIn09
 from slicefarm.model.processing import FilterName
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import LEAST_FLATS
 
 WATCHED = [first + k for first in range(0, 61, 15) for k in range(3)]
 """Threes of consecutive projections, all in the opening."""
+_LEAST_SIDE = 64
+"""It takes so many columns, and so many projections."""
 _FREQUENCIES, _BIN = 512, 16
 _PLAINLY_LESS = 0.85
 """Of a variance. Two measurements of the same noise differ by less."""
+
+
+def rounds_by_noise(settings: ScanSettings) -> bool:
+    """Phase retrieval leaves noise that is too slight and too smooth for a slice's roughness to show it."""
+    shows_noise = min(settings.columns, settings.angles) >= _LEAST_SIDE
+    return bool(settings.paganin and settings.tolerance) and shows_noise and not isinstance(settings, AsIn09)
 
 
 class Noise:

@@ -20,7 +20,7 @@ from slicefarm.engine.sectors.bundle import BUNDLE, Bundle, bundles_of
 from slicefarm.engine.sectors.codec import Closing, Rings
 from slicefarm.engine.sectors.corrections import Corrections
 from slicefarm.engine.sectors.course import Course, course_for
-from slicefarm.engine.sectors.noise import Noise
+from slicefarm.engine.sectors.noise import Noise, rounds_by_noise
 from slicefarm.engine.sectors.wobble import Wobble
 from slicefarm.engine.summing import LateLines, Summing, View
 from slicefarm.engine.sums_memory import KeptSector, aligned, loaded
@@ -126,7 +126,8 @@ class SectorSum(Summing):
         image, decode = self._decoding(sectors, closing)
         energies = bundle.budget.spent, bundle.budget.coded
         spent, coded_rms = (closing.scale * math.sqrt(each[row - bundle.sums.start]) for each in energies)
-        final = rounded(image, self._settings.tolerance, Coded(decode(), spent, coded_rms, decode))
+        noise = closing.scale * math.sqrt(self._levels[1, row]) if rounds_by_noise(self._settings) else 0
+        final = rounded(image, self._settings.tolerance, Coded(decode(), spent, coded_rms, decode), noise)
         if not final.step and (spent or image.any()):
             return None
         return Closed(final, [*sectors, codec.packed(replace(closing, step=final.step))])

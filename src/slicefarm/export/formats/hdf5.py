@@ -92,10 +92,16 @@ def _has_slices(file: h5py.File, metadata: Metadata) -> bool:
 
 def _has_frames(file: h5py.File, metadata: Metadata) -> bool:
     settings, shapes = metadata.recipe.settings, [_shape(file, name) for name in FRAMES.values()]
-    left_out = metadata.request.missing_frames - settings.lost_frames
-    left_out += settings.angles - len(range(*metadata.request.projections or (settings.angles,)))
+    never_came = metadata.request.missing_frames - settings.lost_frames
     found = sum(shape[0] for shape in shapes if shape[1:] == (settings.rows, settings.columns))
-    return found == settings.frames - left_out and _shape(file, THETA) == _shape(file, _DATA)[:1] and RECORDED in file
+    if settings.is_series:  # Its missing projections keep their places, but flats and darks do not.
+        count = len(range(*metadata.request.projections or (settings.angles,)))
+        has_all = (
+            _shape(file, _DATA)[:1] == (count,) and 0 <= count + settings.flats + settings.darks - found <= never_came
+        )
+    else:
+        has_all = found == settings.frames - never_came
+    return has_all and _shape(file, THETA) == _shape(file, _DATA)[:1] and RECORDED in file
 
 
 def _shape(file: h5py.File, name: str) -> tuple[int, ...]:

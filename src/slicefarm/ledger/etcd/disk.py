@@ -32,6 +32,7 @@ SEGMENT_BYTES, KEPT_SEGMENTS = 64 << 20, 2
 _NEW_ETCD_BYTES = 2 * SEGMENT_BYTES + 2 * PIECE_BYTES
 _SMALL_FILES_BYTES = 1 << 20
 _HUNG_S = 5.0
+_TIMED_WRITES = 3
 
 
 class Disk:
@@ -57,12 +58,20 @@ class Disk:
 
         def write() -> None:
             self._trying_since = time.monotonic()
-            with contextlib.suppress(OSError):
-                os.utime(self._data_dir)
-                sync_directory(self._data_dir)
+            self._timed_write_s()
             self._trying_since = math.inf
 
         await asyncio.to_thread(write)
+
+    async def is_slower_than(self, sync_s: float) -> bool:
+        return await asyncio.to_thread(lambda: all(self._timed_write_s() > sync_s for _ in range(_TIMED_WRITES)))
+
+    def _timed_write_s(self) -> float:
+        began = time.monotonic()
+        with contextlib.suppress(OSError):
+            os.utime(self._data_dir)
+            sync_directory(self._data_dir)
+        return time.monotonic() - began
 
     def refuse_if_not_ours(self) -> None:
         """etcd's files are cleared, but those from before a member's first start are somebody else's."""

@@ -21,6 +21,8 @@ Span = tuple[bytes, bytes]
 """Half-open bounds of keys. An empty end means the first key alone."""
 
 _TIMEOUT_S = 10.0
+_MOST_IDLE = 8
+"""Calls pile up during an election. Each connection is an open file at both ends, and a new one needs no handshake."""
 
 
 class Header(msgspec.Struct):
@@ -141,7 +143,7 @@ def _bounds(span: Span) -> Json:
 class Gateway:
     def __init__(self, socket_path: str) -> None:
         self._socket_path, self._is_closed = socket_path, False
-        self._pool = Pool(lambda _: "", dial=self._dial)
+        self._pool = Pool(lambda _: "", dial=self._dial, most_idle=_MOST_IDLE)
 
     async def aclose(self) -> None:
         self._is_closed = True

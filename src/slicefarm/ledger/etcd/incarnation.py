@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import statistics
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable, Mapping
 from typing import NoReturn
 
@@ -42,8 +44,9 @@ _OPENING_S, _OPENING_BYTES_PER_S = 0.5, 20e6
 _SEATS_TIMEOUT_S = 0.5
 _MOST_UNANSWERED = 20
 """Counted, not timed, so that a pause of the whole node does not add to it."""
-_TIME_SYNCS_EVERY_S = 1.0
+_TIME_SYNCS_EVERY_S, _SYNC_TIMES_KEPT = 1.0, 11
 _CHANGE_TIMEOUT_S = 5.0
+_GIVE_WAY_AFTER_S = 15.0
 _ROLL_CALL_S = 0.5
 _LONGEST_ROLL_CALL_S = 2.0
 """Any more is a pause of this node, in which it cannot tell who was away."""
@@ -79,6 +82,7 @@ class Incarnation:
         self.founding: Founding | None = None
         """Set once this member serves."""
         self.sync_s: float | None = None
+        self.usual_sync_s = 0.0
         self._child, self._disk, self.peers, self._owners = child, disk, peers, owners
         self.keyspace = Keyspace(child.gateway)
         self.fitness = Fitness(child.gateway, self.keyspace, peers, owners, lambda: self._seats)
@@ -234,7 +238,7 @@ class Incarnation:
 
     async def _call_the_roll(self) -> None:
         """Takes their seats from members that stay away. Ends if only a new cluster can help."""
-        away_s, last, leader = dict[int, float](), time.monotonic(), 0
+        away_s, last, leader, held_up_s = dict[int, float](), time.monotonic(), 0, 0.0
         while True:
             await self._rest(_ROLL_CALL_S)
             try:
@@ -248,6 +252,13 @@ class Incarnation:
                     log.warning("There is no quorum, and the operator has written a member off.")
                     return
                 passed_s, last = min(time.monotonic() - last, _LONGEST_ROLL_CALL_S), time.monotonic()
+                if rules.holds_up_a_joiner(self.usual_sync_s, self._seats, self._owners, peers):
+                    held_up_s += passed_s
+                elif all(peer.serving for peer in peers.values()):  # An odd commit does not let a member in.
+                    held_up_s = 0
+                if held_up_s > _GIVE_WAY_AFTER_S:
+                    log.warning("Giving way to a new cluster, since this disk takes %.2f s to sync.", self.usual_sync_s)
+                    return
                 away_s = rules.away_s(
                     away_s, passed_s, self._seats if health.leader else [], self._owners, self.peers.own_name, peers
                 )
@@ -267,6 +278,7 @@ class Incarnation:
 
     async def _shun_the_lead_while_slow(self) -> NoReturn:
         last_s = last_count = 0.0
+        recent_s = deque[float](maxlen=_SYNC_TIMES_KEPT)
         while True:
             await asyncio.sleep(_TIME_SYNCS_EVERY_S)
             with contextlib.suppress(Problem):
@@ -274,8 +286,10 @@ class Incarnation:
                 if count == last_count:
                     continue
                 self.sync_s, last_s, last_count = (total_s - last_s) / (count - last_count), total_s, count
+                recent_s.append(self.sync_s)
+                self.usual_sync_s = statistics.median_low(recent_s)
                 if self.sync_s > rules.SLOW_SYNC_S and (
-                    seat := rules.quicker_seat(self.sync_s, await self.peers.statuses())
+                    seat := rules.quicker_seat(self.sync_s, self._seats, await self.peers.statuses())
                 ):
                     await self.gateway.hand_lead_to(seat)
                     log.warning("Gave up the lead, because this disk takes %.2f s to sync.", self.sync_s)

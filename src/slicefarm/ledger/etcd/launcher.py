@@ -143,6 +143,7 @@ class Launcher:
             gave_up_joining=self._gave_up_joining,
             etcd_version=self._spawner.version,
             sync_s=incarnation.sync_s if incarnation else None,
+            usual_sync_s=incarnation.usual_sync_s if incarnation else 0,
             disk=self._report,
         )
 
@@ -262,7 +263,10 @@ class Launcher:
     async def _survey_disk(self) -> None:
         self._gave_up_joining = False
         report, is_put_back = await salvage(self._disk, self._spawner), await self._disk.is_put_back()
-        self._publish(msgspec.structs.replace(report, watched=self._has_served, is_put_back=is_put_back))
+        is_slow = await self._disk.is_slower_than(rules.ELECTIONS_SYNC_S)
+        self._publish(
+            msgspec.structs.replace(report, watched=self._has_served, is_put_back=is_put_back, is_slow=is_slow)
+        )
         self._survey_again_at = time.monotonic() + _SALVAGE_AGAIN_S
         self._keep_room_at = time.monotonic() + _BRIEF_WAIT_S
 
@@ -385,6 +389,7 @@ class Launcher:
                 if own is None:
                     await asyncio.sleep(self._back_off_until - time.monotonic())
                     await peers.change(sponsor, "add", own_url)
+                    deadline = time.monotonic() + _ADMISSION_TIMEOUT_S  # The next attempt would give this seat up.
                 elif own.votes or own in old_seats:
                     await peers.change(sponsor, "remove", own.id)
                 elif rules.all_voters_know(own, status.seats, self._owners, statuses):

@@ -31,8 +31,9 @@ _STATUS_TIMEOUT_S = 1.0
 _SILENT_AFTER = 2
 """Timeouts in a row. Each step of a restart would otherwise wait for a member that is paused."""
 _COPY_TIMEOUT_S = 120.0
-_LEAST_TIMEOUT_S, _MOST_TIMEOUT_S = 0.3, 5.0
-"""A change that etcd dropped is never answered, and one that was only slow still takes effect."""
+_PAGE_TIMEOUT_S = 5.0
+_LEAST_TIMEOUT_S, _MOST_TIMEOUT_S = 0.3, 20.0
+"""A change that etcd dropped is never answered. One that is only slow takes up to four commits."""
 
 
 def peer_routes(
@@ -113,10 +114,10 @@ class Peers:
         return await call(self._session, f"{self._urls[name]}/copy", None, Contents, _COPY_TIMEOUT_S)
 
     async def founding(self, name: str) -> Founding:
-        return await call(self._session, f"{self._urls[name]}/copy/founding", None, Founding, _MOST_TIMEOUT_S)
+        return await call(self._session, f"{self._urls[name]}/copy/founding", None, Founding, _PAGE_TIMEOUT_S)
 
     async def listing(self, name: str, probe: Probe) -> Listing:
-        return await call(self._session, f"{self._urls[name]}/copy/listing", probe, Listing, _MOST_TIMEOUT_S)
+        return await call(self._session, f"{self._urls[name]}/copy/listing", probe, Listing, _PAGE_TIMEOUT_S)
 
     async def change(
         self, sponsor: str, verb: Literal["add", "enrol", "promote", "remove"], subject: str | int

@@ -12,6 +12,8 @@ from slicefarm.ledger.lineage import VOUCHING, Copy, contains, is_guess, may_des
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE, UNNAMED, DiskReport, Invitation, Seat, Status
 
 SLOW_SYNC_S = 0.03
+ELECTIONS_SYNC_S = 0.2
+"""A vote is synced, and etcd waits 0.5 to 1 s for it. A majority that needs a slower disk may never keep a leader."""
 _IN_THE_WAY_S = 2.0
 _TRIES_AT_FOUNDING = 3
 """Others' restarts end a founding too, and a founder with a newer etcd shuts the older ones out."""
@@ -88,7 +90,12 @@ def plan_founding(
     # A voter whose disk cannot be read may be unable to join. It is the bad disk until it has, so others may stand in.
     is_short = is_loss or {*needed, *voters} - {*disks} or any(disks[name].obstacle for name in voters)
     invited = sorted(disks) if is_short else voters
-    founder = min(invited, key=lambda name: (bool(disks[name].obstacle), handicaps.get(name, ()), newest_first(name)))
+    # All must choose alike, so a member of 0.9.0 makes the others ignore what it does not know.
+    slow = {name for name in disks if disks[name].is_slow and all(it.is_slow is not None for it in disks.values())}
+    founder = min(
+        invited,
+        key=lambda name: (bool(disks[name].obstacle), handicaps.get(name, ()), name in slow, newest_first(name)),
+    )
     return Found(founder, source, invited)
 
 
@@ -352,7 +359,26 @@ def has_rival(cluster: str, invitation: Invitation, peers: Mapping[str, Status])
     )
 
 
-def quicker_seat(own_sync_s: float, peers: Mapping[str, Status]) -> int | None:
-    """Who should lead instead. Every commit waits for the leader's disk, but only for the quicker follower's."""
+def holds_up_a_joiner(
+    own_sync_s: float, seats: list[Seat], owners: Mapping[str, str], peers: Mapping[str, Status]
+) -> bool:
+    """Whether nothing commits, and this member should stop so that the quick ones can open a new cluster.
+
+    That needs every member, and only voters are invited. So the one that waits must still have its old seat.
+    """
+    voters = {owners.get(seat.peer_url) for seat in seats if seat.votes}
+    is_awaited = any(name in voters and peer.cluster and peer.seat_id is None for name, peer in peers.items())
+    is_stopped = len(peers) == len(owners) - 1 and not any(peer.commits for peer in peers.values())
+    return own_sync_s > ELECTIONS_SYNC_S and is_awaited and is_stopped
+
+
+def quicker_seat(own_sync_s: float, seats: list[Seat], peers: Mapping[str, Status]) -> int | None:
+    """Who should lead instead. Every commit waits for the leader's disk, but only for the quicker follower's.
+
+    A very slow member keeps the lead while the others are no majority. Another would not hear it in time, and resign.
+    """
+    others, voters = sum(peer.serving for peer in peers.values()), sum(seat.votes for seat in seats)
+    if own_sync_s > ELECTIONS_SYNC_S and 2 * others <= voters:
+        return None
     quicker = [peer for peer in peers.values() if peer.serving and peer.sync_s and 4 * peer.sync_s < own_sync_s]
     return min(quicker, key=lambda peer: peer.sync_s or 0).seat_id if quicker else None

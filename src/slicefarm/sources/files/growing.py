@@ -113,6 +113,8 @@ class GrowingScan:
         self.may_get_theta = False
         """Its plan came from rotation settings, and a list of angles may yet replace them."""
         self._reached = Stamps()
+        self._ahead_s = 0.0
+        """The most by which the first frame of a kind was ever seen to be newer than its last."""
 
     @contextlib.contextmanager
     def _look(self) -> Iterator[Look]:
@@ -164,7 +166,7 @@ class GrowingScan:
                 self.stamps = {str(path): self._tiffs.stamp(path) for path in scan.files}
             if not self._is_open and (contents.recorded() or (self._has_its_end(look, scan) and self._is_full(scan))):
                 theta_s = max(_THETA_S, quiet_s * _THETA_SHARE) if self._may_get_theta(look) else 0
-                return max(theta_s, rest_after_s(self._longest_pause_s(scan, quiet_s)))
+                return max(theta_s, rest_after_s(self._longest_pause_s(look, scan, quiet_s)))
         return math.inf
 
     @property
@@ -208,21 +210,35 @@ class GrowingScan:
         return not (has_zeros or scan.blanks or scan.settings.lost_frames or scan.settings.blank_projections)
 
     def _written_s(self, frames: Iterable[Frame | None]) -> list[float]:
-        """Of those that are in the folder's TIFF files."""
-        stamps = (self._tiffs.stamp(frame.stack.path) for frame in frames if frame)
+        """Of those that are in the folder's TIFF files, or in the files that an HDF5 file leads to."""
+        paths = (frame.stack.path for frame in frames if frame)
+        stamps = map(self._tiffs.stamp, paths) if is_dir(self.path) else map(self._reached.get, map(str, paths))
         return [stamp.written_ns / 1e9 for stamp in stamps if stamp]
 
     def _is_being_overwritten(self, look: Look) -> bool:
-        """The last projections are then an earlier acquisition's."""
-        times = self._written_s(look.frames("projections"))
-        return bool(times) and times[0] > times[-1]
+        """The last frames of some kind are then an earlier acquisition's. Closing flats may be long in coming."""
+        ahead_s = {kind: some[0] - some[-1] for kind in self._kinds if (some := self._written_s(look.frames(kind)))}
+        self._ahead_s = max([self._ahead_s, *ahead_s.values()])
+        return self._ahead_s > rest_after_s(0) or ahead_s.get("projections", 0) > 0
 
-    def _longest_pause_s(self, scan: FileScan, quiet_s: float) -> float:
-        """As a folder's times show it. One that is half overwritten shows the time between the two acquisitions."""
+    def _written_in_place_after_s(self, scan: FileScan) -> float:
+        """For how long the last projection's file had been there when the first was written, by its folder's time."""
+        first, last = (scan.frame("projections", index).stack.path for index in (0, scan.settings.angles - 1))
+        written, folder = self._tiffs.stamp(first), stamp_of(last.parent) if last and last != first else None
+        return (written.written_ns - folder.written_ns) / 1e9 if written and folder else 0
+
+    def _longest_pause_s(self, look: Look, scan: FileScan, quiet_s: float) -> float:
+        """As the files' times show it. If they are half overwritten, that is the time between the two acquisitions.
+
+        Flats and darks from long before the projections make no longer pause than that. Nor does a large file.
+        """
+        self._is_being_overwritten(look)
+        between_s, is_folder = max(self._ahead_s, self._written_in_place_after_s(scan)), is_dir(self.path)
         began_s = min(self._written_s(_all(scan, "projections")), default=0)
         times = sorted(self._written_s(frame for kind in FRAME_KINDS for frame in _all(scan, kind)))
-        pauses = ((after - before, after) for before, after in itertools.pairwise(times))
-        return max((pause_s for pause_s, end_s in pauses if end_s > began_s or pause_s < quiet_s), default=0)
+        gaps = [(after - before, after) for before, after in itertools.pairwise(times)]
+        pauses = [gap_s for gap_s, end_s in gaps if is_folder and (end_s > began_s or gap_s < quiet_s)]
+        return max([*pauses, min(between_s, max(gaps, default=(0, 0))[0])])
 
     @property
     def _kinds(self) -> list[FrameKind]:

@@ -19,6 +19,8 @@ from slicefarm.sources.files.stamps import Stamp, Stamps, stamp_of, stamps_in
 from slicefarm.sources.files.tiff_pages import frames_in
 
 _REST_S = 0.02
+_THREADS = 4
+"""So many files of a scan may be written at once, and end in any order."""
 _ZEROS_S = 2
 """A writer may give a file its full size first. So one that ends in zeros must stay as it is for this long."""
 
@@ -42,6 +44,13 @@ def overwritten_head(times_s: Sequence[float]) -> int:
     latest = list(itertools.accumulate(reversed(times_s), max))[::-1]
     counts = (count for count in range(2, len(times_s)) if times_s[0] <= times_s[count - 1])
     return next((count for count in counts if earliest[count - 1] - latest[count] > rest_after_s(0)), 0)
+
+
+def passed_over(times_s: Sequence[float]) -> int:
+    """How many files are from well before the first, if most were written in order from that one on."""
+    new = [time_s for time_s in times_s if time_s >= times_s[0] - rest_after_s(0)]
+    is_in_order = all(early <= late for early, late in zip(new, new[_THREADS:], strict=False))
+    return old if 0 < (old := len(times_s) - len(new)) < len(new) and is_in_order else 0
 
 
 class Succession:

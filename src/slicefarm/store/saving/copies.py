@@ -39,6 +39,7 @@ class CopyWriter:
         self._early_bytes, self._early_written, self._next_early = 0, Bell(), asyncio.Lock()
         pool.on_busy = self.disk_busy.set_running
         self._hedger = Hedger(is_down=stores.is_down, crowding=stores.crowding, is_eager=True)
+        self.suspects = self._hedger.suspects
         self._domains_without = functools.lru_cache(1)(
             lambda down, _: failure_domains(stores.members, set(stores.members.in_zone(node.zone)) - down)
         )
@@ -70,15 +71,20 @@ class CopyWriter:
         return await self.on_two(write, batch.size_bytes, self._partner(scan_id))
 
     async def on_two(
-        self, write: Callable[[str], Coroutine[Any, Any, None]], size_bytes: int, peer: str = ""
+        self,
+        write: Callable[[str], Coroutine[Any, Any, None]],
+        size_bytes: int,
+        peer: str = "",
+        hedger: Hedger | None = None,
     ) -> tuple[str, ...]:
         """Calls `write` for this store, then the peer, then others, until two failure domains have succeeded."""
+        hedger = hedger or self._hedger
         draining, sealed = await self.drains.current()
-        stores = self._hedger.best_first([s for s in self._stores.members.in_zone(self._node.zone) if s not in sealed])
-        stores.sort(key=lambda s: (self._hedger.suspects(s), s != self._node.name, s != peer))
+        stores = hedger.best_first([s for s in self._stores.members.in_zone(self._node.zone) if s not in sealed])
+        stores.sort(key=lambda s: (hedger.suspects(s), s != self._node.name, s != peer))
         # A draining store comes after a slow one, which would keep it filling. The orders list it as down, too.
         stores.sort(key=lambda s: (self._stores.is_down(s) and s not in draining, s in draining))
-        ask = functools.partial(self._hedger.ask, stores, write, size_bytes, need=2, patience_s=_DISK_SILENCE_S)
+        ask = functools.partial(hedger.ask, stores, write, size_bytes, need=2, patience_s=_DISK_SILENCE_S)
         domain_of, machine_of = self._domains(), self._stores.members.machine_of
         try:
             holders = await ask(domain_of=domain_of)
@@ -86,7 +92,7 @@ class CopyWriter:
             if problem.status != 503 or not self._node.rack or domain_of == machine_of:
                 raise
             # No two racks take it. An audit moves a copy once they do.
-            stores.sort(key=self._hedger.suspects)
+            stores.sort(key=hedger.suspects)
             holders = await ask(domain_of=machine_of)
         self._stores.down.difference_update(holders)  # No leader may be there to say that they are back.
         return tuple(holders)

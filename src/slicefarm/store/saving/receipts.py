@@ -1,4 +1,4 @@
-"""The receipts of the frames that this store has seen recorded, which it syncs before it acknowledges them.
+"""The receipts of recorded frames, which a store has two machines sync before it acknowledges those frames.
 
 Other pixels for the same slot may lie on stores that it knows nothing of, from a request that got no answer. If the
 ledger is then lost, only a receipt tells which had won. Audits soon drop such rivals, so only the latest are kept.
@@ -8,58 +8,94 @@ import asyncio
 import contextlib
 import logging
 import os
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import NoReturn
 
 from aiohttp import web
 
+from slicefarm.blobs.client import Stores
+from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.files import sync_directory
-from slicefarm.model.errors import unavailable
+from slicefarm.model.config import StoreNode
+from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.sidecars import RECEIPT_BYTES, receipt_of
+from slicefarm.model.versions import SECOND_RECEIPTS
 from slicefarm.net.complaints import Complaints
-from slicefarm.net.loops import wait_until_set
+from slicefarm.net.hedging import Hedger
+from slicefarm.net.loops import run_together, wait_until_set
 from slicefarm.net.server import message_response, read_message
 from slicefarm.store.saving.commits import Commit, Saved
+from slicefarm.store.saving.copies import CopyWriter
 
-_FILE_BYTES = 4 << 20
+_FILE_BYTES, _MOST_UNWRITTEN_BYTES = 4 << 20, 1 << 19
 _DISK_HANGS_AFTER_S = 0.5
 
 
 class Receipts:
-    def __init__(self, data_dir: Path, commit: Callable[[Commit], Awaitable[Saved]]) -> None:
-        self._path, self._older, self._commit = data_dir / "receipts", data_dir / "receipts.old", commit
+    def __init__(
+        self, node: StoreNode, writer: CopyWriter, stores: Stores, commit: Callable[[Commit], Awaitable[Saved]]
+    ) -> None:
+        self._name, self._writer, self._stores, self._commit = node.name, writer, stores, commit
+        self._path, self._older = Path(node.data_dir, "receipts"), Path(node.data_dir, "receipts.old")
         self._unwritten, self._is_due, self._next_sync = bytearray(), asyncio.Event(), asyncio.Event()
-        self._is_stuck = False
+        self._is_stuck, self._peer = False, ""
+        self._appends, self._complaints = Batcher(self._append_all), Complaints(logging.getLogger(__name__))
+        self._hedger = Hedger(is_down=writer.suspects)  # What it learns has no say in where frames go.
 
     def routes(self) -> list[web.RouteDef]:
-        return [web.post("/receipts", self._look_up)]
+        return [web.post("/receipts", self._look_up), web.post("/second-receipts", self._keep_for_peer)]
 
     async def commit(self, commit: Commit) -> Saved:
-        """A store whose disk fails or hangs still passes frames on, so it does without their receipts."""
+        """The frames are saved by now, so disks that fail or hang do not hold up their acknowledgements."""
         saved = await self._commit(commit)
-        if saved.records and len(self._unwritten) < _FILE_BYTES:
+        if saved.records and len(self._unwritten) < _MOST_UNWRITTEN_BYTES:
             for slot, record in saved.records.items():
                 self._unwritten += receipt_of(commit.scan_id, slot, record.digest, record.angle_deg)
+            self._peer = min({*next(iter(commit.records.values())).holders} - {self._name})
             self._is_due.set()
             if not self._is_stuck:
                 await wait_until_set(synced := self._next_sync, _DISK_HANGS_AFTER_S)
                 self._is_stuck = not synced.is_set()
         return saved
 
-    async def run(self) -> NoReturn:
-        complaints = Complaints(logging.getLogger(__name__))
+    async def run(self) -> None:
+        await run_together(self._keep_saving(), self._appends.run())
+
+    async def _keep_saving(self) -> NoReturn:
         while True:
             await self._is_due.wait()
             self._is_due.clear()
-            receipts, self._unwritten = self._unwritten, bytearray()
+            receipts, self._unwritten = bytes(self._unwritten), bytearray()
             synced, self._next_sync = self._next_sync, asyncio.Event()
-            with complaints.noting(f"Cannot save {self._path}", OSError):
-                await asyncio.to_thread(self._append, receipts)
+            with self._complaints.noting("Cannot save the receipts of frames on two machines"):
+                await self._save(receipts)
             self._is_stuck = False
             synced.set()
 
-    def _append(self, receipts: bytearray) -> None:
+    async def _save(self, receipts: bytes) -> None:
+        async def write(store: str) -> None:
+            is_here = store == self._name
+            await (self._appends.submit(receipts) if is_here else self._stores.keep_receipts(store, receipts))
+
+        if self._stores.handshake.version < SECOND_RECEIPTS:
+            await write(self._name)
+        else:
+            await self._writer.on_two(write, len(receipts), self._peer, self._hedger)
+
+    async def _keep_for_peer(self, request: web.Request) -> web.Response:
+        if len(receipts := await read_message(request, bytes)) % RECEIPT_BYTES:
+            raise invalid(f"A receipt has {RECEIPT_BYTES} bytes.")
+        await self._appends.submit(receipts)
+        return message_response(None)
+
+    async def _append_all(self, batch: list[bytes]) -> Sequence[Problem | None]:
+        with self._complaints.noting(f"Cannot save {self._path}", OSError):
+            await asyncio.to_thread(self._append, b"".join(batch))
+            return [None] * len(batch)
+        return [unavailable(f"Cannot save {self._path}.") for _ in batch]
+
+    def _append(self, receipts: bytes) -> None:
         with contextlib.suppress(FileNotFoundError):
             if self._path.stat().st_size >= _FILE_BYTES:
                 self._path.replace(self._older)

@@ -177,17 +177,20 @@ export class SlicePanel extends EventTarget {
   /** No worker has a sum for a scan that has stopped, so a frame stands in for the slice. */
   async #loadFrame(row) {
     const { state, saved_frames } = this.#watch.status;
+    const { volume } = this.#watch;
+    const of = `${volume} ${saved_frames}`;
     const why = `This slice is not final, and the scan is ${state}.`;
     if (this.#shown && state !== "stalled") this.#show(null, row); // That partial slice will never grow.
-    if (this.#frame?.of !== saved_frames) {
+    if (this.#frame?.of !== of) {
       this.#showNothingNew(row, why);
       const picture = await this.#watch.lastProjection();
       if (picture) paint(this.#ui.frame, picture, automaticRange(sortedSample(picture)));
-      this.#frame = { of: saved_frames, index: picture?.index };
+      this.#frame = { of, index: picture?.index };
     }
     this.#showNothingNew(row, why);
     if (!this.#shown && this.#frame.index != null) {
-      setText(this.#ui.frameTitle, `${why} Here is projection ${this.#frame.index}, the last that was saved.`);
+      const among = volume === null ? "" : ` of volume ${volume}`;
+      setText(this.#ui.frameTitle, `${why} Here is projection ${this.#frame.index}, the last${among} that was saved.`);
       setMessage(this.#ui.absent, "");
       this.#ui.framePanel.hidden = false;
     }

@@ -137,13 +137,17 @@ export class Watch extends EventTarget {
     return picture;
   }
 
-  /** The last projection that was saved, with its number. Null if there is none. */
+  /** The last projection that was saved, with its number. Null if there is none. Of a series, only volume 0 has one. */
   async lastProjection() {
     const { settings, origin } = this.recipe;
-    const missing = new Set((origin ?? this.status).missing_frames.projections);
-    let index = settings.angles_deg.length + (origin ? missing.size : 0) - 1;
+    const { volume, status } = this;
+    if (volume) return null;
+    const first = volume === null ? 0 : (await this.windows()).first_projection;
+    // A volume's origin counts from its own first projection, and its status from the series'.
+    const missing = new Set(origin ? origin.missing_frames.projections?.map((own) => first + own) : status.missing_frames.projections);
+    let index = first + settings.angles_deg.length + (origin ? missing.size : 0) - 1;
     while (missing.has(index)) index--;
-    if (index < 0 || this.volume) return null;
+    if (index < first) return null;
     const pixels = new PIXELS[settings.dtype](await this.#api.pixels(`${scanPath(this.source)}/projections/${index}`, this.#signal));
     return { index, width: settings.columns, height: pixels.length / settings.columns, values: pixels };
   }

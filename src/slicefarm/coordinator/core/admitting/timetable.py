@@ -35,8 +35,6 @@ class Timetable:
         owner, windowing = series.source or series, series.declared.windowing
         saved, due = owner.saved_projections, min(series.volumes_due, series.volumes_left)
         frames = len(owner.unsaved) if series.awaits_frames and not series.has_stopped else 0
-        if series.has_stopped and all(volume.unsaved for volume in series.open.values()):
-            due = 0  # Each lacks some frame.
         frame_s = acquiring_s / frames if acquiring_s and frames else 1 / series.declared.fps
         if series.source and not series.is_cold:  # A re-run is over with its last volume.
             frames = min(frames, max(0, windowing.projections_of(windowing.count - 1).stop - saved))

@@ -31,6 +31,12 @@ class RollCall:
     """How long their disks lately took."""
     heard: Collection[str] = ()
     """The ledger's members that another member hears, at the address that it has."""
+    slow: Collection[str] = ()
+    """The ledger's members whose disks are too slow for a majority to rely on."""
+
+    @property
+    def quick_ledgers(self) -> set[str]:
+        return {*self.ledgers} - {*self.slow}
 
     @property
     def has_a_better_leader(self) -> bool:
@@ -47,7 +53,7 @@ class RollCall:
             [node.name for node in nodes if node.name not in up]
             for nodes, up in ((members.coordinators, able), (members.ledgers, self.ledgers))
         )
-        spare = len(self.ledgers) - (self.voters // 2 + 1)
+        spare = len(self.quick_ledgers) - (self.voters // 2 + 1)
         return (
             role_health("coordinator", len(able), coordinators, len(able - out_of_reach) - 1),
             role_health("ledger", len(self.ledgers), ledgers, spare),

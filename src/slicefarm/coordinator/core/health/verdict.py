@@ -91,7 +91,7 @@ def judge(farm: Farm, leader: str) -> Health:
     members, standing_by = fleet.members, {*called.coordinators} - unreached
     roles = [
         _with_racks(coordinators, members.coordinators, lambda left: bool(left & standing_by)),
-        _with_racks(ledgers, members.ledgers, lambda left: 2 * len(left.intersection(called.ledgers)) > called.voters),
+        _with_racks(ledgers, members.ledgers, lambda left: 2 * len(left & called.quick_ledgers) > called.voters),
         _with_racks(
             stores,
             members.values(),

@@ -15,6 +15,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.tally import Course, Tally
 from slicefarm.coordinator.core.series.volume import Volume
+from slicefarm.coordinator.core.stored import room_for
 from slicefarm.coordinator.core.unsaved import Unsaved
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.recipe import Origin, Recipe
@@ -218,6 +219,8 @@ class Series(Queued):
     def volumes_due(self) -> int:
         if self.does_without:
             return self.volumes_left
+        if self.has_stopped and all(volume.unsaved for volume in self.open.values()):
+            return 0  # Each lacks some frame.
         saved = (self.source or self).course.projections.done
         return max(0, self.declared.windowing.within(saved).count - self._course.volumes.done)
 
@@ -263,7 +266,8 @@ class Series(Queued):
     @property
     def unwritten_bytes(self) -> float:
         slices = self._course.volumes.limit * self.declared.slices - self.final_slices
-        return len(self.unsaved) * self.declared.frame_bytes + slices * self.volume_settings.packed_slice_bytes
+        frames_bytes = len(self.unsaved) * room_for(self.declared.frame_bytes)
+        return frames_bytes + slices * room_for(self.volume_settings.packed_slice_bytes)
 
     @property
     def knows_gaps(self) -> bool:

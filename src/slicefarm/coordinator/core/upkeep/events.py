@@ -146,14 +146,21 @@ class Upkeep:
         header = declaration.header
         self._catalog.accept(new_scan(declaration.name, header, upgraded_settings(header, declaration.settings, None)))
 
-    def check_found(self, series: Series, check: RowCheck) -> None:
-        self._catalog.record_check(series, check)
+    def sources_renamed(self, rerun: Stored, source: str, lender: str | None) -> None:
+        self._catalog.change_header(rerun, rerun_of=source, flats_from=lender)
+
+    def checks_found(self, scan: Queued, checks: Iterable[RowCheck]) -> None:
+        for check in checks:
+            self._catalog.record_check(scan, check)
 
     def all_rebuilt(self) -> None:
         self._catalog.mark_rebuilt()
 
-    def scan_declared(self, scan: Stored) -> None:
-        self._catalog.change_header(scan, is_labelled=True)
+    def scan_prepared(self, scan: Stored, for_good: bool) -> None:
+        if for_good:
+            self._catalog.change_header(scan, is_labelled=True)
+        else:
+            self._findings.prepared.add(scan.id)
 
     def tombstone_found(self, tombstone: Tombstone) -> None:
         """The ledger had lost that scan, and its name is free."""

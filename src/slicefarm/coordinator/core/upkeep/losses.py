@@ -24,6 +24,7 @@ from slicefarm.model.segments import outer_id, outer_name
 from slicefarm.model.series import counted_within
 
 _SLOTS_NAMED, _SCANS_NAMED = 10, 100
+_DELETED_SINCE = "The stores say that it was deleted after the ledger's backup. Run 'slicefarm rebuild'."
 
 
 class Losses:
@@ -35,6 +36,10 @@ class Losses:
         self._lost_slots: dict[str, Collection[str]] = {}
         self._segment_slices: dict[str, tuple[Sequence[int], Sequence[int]]] = {}
         """The numbers of a segment's lost slices, and of its unreachable ones."""
+        self.without_manifest: dict[str, str] = {}
+        """By name, the ids of the scans whose manifests this leader has found lost."""
+        self.buried: set[str] = set()
+        """The ids on the stores' tombstones, if this leader found the ledger restored and not rebuilt."""
 
     @property
     def recomputing(self) -> int:
@@ -82,12 +87,18 @@ class Losses:
             note = "Its recipe went with its manifest. What is left can be read one frame or slice at a time."
         else:
             note = "Until its manifest is back, what is in reach can be read one frame or slice at a time."
-        if for_good and (entry := self._catalog.entry(name)):
+        if entry := self._catalog.entry(name) if for_good else None:
             note += f" Its id is {outer_id(entry.header.id)}."
         self.unreadable(name, for_good, MANIFEST_SLOT, note, readable)
+        if entry and name in self.lost:
+            self.without_manifest[name] = entry.header.id
 
     def _record(self, name: str, now_lost: Absent | None, unreachable: Absent | None) -> None:
+        if now_lost and self._was_deleted_since_backup(name):
+            unreachable = replace(now_lost, note=_DELETED_SINCE)
+            now_lost = None
         self._segment_slices.pop(name, None)
+        self.without_manifest.pop(name, None)
         if now_lost != self.lost.get(name):
             self._catalog.record_loss(name, now_lost)
             if now_lost:
@@ -102,11 +113,16 @@ class Losses:
             self._notes.add("data_unreachable", text, logging.WARNING, scan=name)
         self.unreachable[name] = unreachable
 
+    def _was_deleted_since_backup(self, name: str) -> bool:
+        entry, indexes = self._catalog.entry(name), self._catalog.indexes
+        return bool(entry and outer_id(entry.header.id) in self.buried and indexes.may_lack_records(entry.header))
+
     def forget(self, name: str) -> None:
         """The scan is deleted."""
         self.unreachable.pop(name, None)
         self._lost_slots.pop(name, None)
         self._segment_slices.pop(name, None)
+        self.without_manifest.pop(name, None)
         if name in self.lost:
             self._catalog.record_loss(name, None)
 

@@ -15,13 +15,18 @@ Version = tuple[str, float | None]
 def versions_among(
     holders: Mapping[str, list[str]], damaged: Collection[str], angles: _Told | None, winners: _Told
 ) -> dict[str, set[Version]]:
-    """By slot, those that may have been acknowledged. `angles` is None unless they are measured."""
+    """By slot, those that may have been acknowledged. `angles` is None unless they are measured.
+
+    A winner that no store has rules out no other. It may be from before a restore, and the frame retaken since.
+    """
     candidates, measured = defaultdict[str, set[Version]](set), _by_slot(angles or ())
     for blob in (blob for blob in (*holders, *damaged) if blob.startswith(FRAME_KINDS)):
         slot, digest = blob_slot(blob), blob.rpartition(".")[2]
         needs_angle = angles is not None and slot.startswith("projections/")
         candidates[slot] |= {it for it in measured[slot] if it[0] == digest} if needs_angle else {(digest, None)}
-    return candidates | _by_slot(winners)
+    for slot, won in _by_slot(winners).items():
+        candidates[slot] = {it for it in won if _is_held(slot, it, holders, damaged)} or won | candidates[slot]
+    return dict(candidates)
 
 
 def receipts_to_seek(folder: str, versions: Mapping[str, set[Version]]) -> set[bytes]:
@@ -29,17 +34,22 @@ def receipts_to_seek(folder: str, versions: Mapping[str, set[Version]]) -> set[b
 
 
 def frames_among(
-    folder: str, holders: Mapping[str, list[str]], versions: Mapping[str, set[Version]], receipts: Container[bytes]
+    folder: str,
+    holders: Mapping[str, list[str]],
+    damaged: Container[str],
+    versions: Mapping[str, set[Version]],
+    receipts: Container[bytes],
 ) -> tuple[dict[str, Record], set[str]]:
     """Returns the records, and the slots that stay in doubt.
 
     A frame with no rival may never have been acknowledged. Its sender then knows no outcome, so either is right.
     The number of copies proves nothing, since a store's disk may have been lost with the ledger.
     """
-    candidates = {
-        slot: some if len(some) == 1 else {it for it in some if receipt_of(folder, slot, *it) in receipts}
-        for slot, some in versions.items()
-    }
+
+    def recorded(slot: str, some: set[Version]) -> set[Version]:
+        return {it for it in some if receipt_of(folder, slot, *it) in receipts and _is_held(slot, it, holders, damaged)}
+
+    candidates = {slot: some if len(some) == 1 else recorded(slot, some) for slot, some in versions.items()}
     records = {
         slot: Record(digest, tuple(holders[blob]), angle_deg=angle_deg)
         for slot, some in candidates.items()
@@ -47,6 +57,10 @@ def frames_among(
         if len(some) == 1 and (blob := blob_name(slot, digest)) in holders
     }
     return records, candidates.keys() - records.keys()
+
+
+def _is_held(slot: str, version: Version, sound: Container[str], damaged: Container[str]) -> bool:
+    return (blob := blob_name(slot, version[0])) in sound or blob in damaged
 
 
 def _by_slot(told: _Told) -> defaultdict[str, set[Version]]:

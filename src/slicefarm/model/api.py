@@ -202,6 +202,8 @@ class WorkerStatus(msgspec.Struct, frozen=True):
     """It gets no new rows, and can be stopped at no cost once it has none."""
     leases: list[LeaseStatus] = []
     """The most urgent first."""
+    heard_s: float = 0
+    """When these figures came, in seconds since the leader took over. They trail the worker by up to a report."""
 
 
 class StoreStatus(msgspec.Struct, frozen=True):
@@ -216,6 +218,10 @@ class StoreStatus(msgspec.Struct, frozen=True):
     """The names of up to three of those scans."""
     trouble: str = ""
     """How it fails at its work, although it reports."""
+    writing_s: float = 0
+    """Seconds for which it has been writing copies since it started, including a write that has yet to end."""
+    heard_s: float = 0
+    """As for a worker."""
 
 
 class ResourceStatus(msgspec.Struct, frozen=True):

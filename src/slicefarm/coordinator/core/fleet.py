@@ -430,6 +430,8 @@ class Fleet:
                 some_to_move=(s.scans_to_move or [])[:3],
                 total_bytes=s.report.total_bytes if s.report else 0,
                 trouble=s.report.trouble if s.report and self.is_up(n) else "",
+                writing_s=s.report.disk_busy_s if s.report else 0,
+                heard_s=s.heard_s,
             )
             for n, s in self.stores.items()
         ]
@@ -453,4 +455,5 @@ class Fleet:
             returned_bytes=usage.returned_bytes,
             draining=name in self.draining,
             leases=[LeaseStatus(scan_names[e.task.scan_id], e.task.start, e.task.stop, e.projections) for e in leases],
+            heard_s=worker.heard_s,
         )

@@ -24,6 +24,16 @@ def test_they_take_more_rows_of_a_scan_that_waits_for_the_link_and_have_no_windo
     assert stage.report(TIER[0], []).scans[0].windows == Windows() != stage.report("w0", []).scans[0].windows
 
 
+def test_one_of_two_takes_most_rows_of_a_small_scan_behind_a_slow_link():
+    stage = Stage(workers=2, link_mb_s=2)
+    stage.workers = {name: {"cores": 1, "speed": Speed(1e8), "behind_link": name == "w0"} for name in stage.workers}
+    stage.wait(0.1)
+    stage.accept("g/a", settings(rows=24, columns=300, angles=100, tolerance=0))
+    stage.wait(0.5)
+    assert sorted(stage.rows("w0") + stage.rows("w1")) == list(range(24))
+    assert len(stage.rows("w1")) > 2 * len(stage.rows("w0"))
+
+
 def test_a_small_scan_is_not_spread_over_them():
     stage = cluster()
     stage.accept("g/a", settings(rows=60, columns=128, angles=1000))

@@ -6,6 +6,7 @@ import json
 import os
 import subprocess
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from signal import SIGKILL
 from urllib.parse import quote
@@ -14,6 +15,7 @@ import numpy as np
 import psutil
 import requests
 
+from slicefarm.store.measuring.heartbeat import _QUIET_S
 from tests.waiting import eventually
 
 
@@ -140,6 +142,48 @@ class Farm:
 
     def total(self, figure):
         return sum(worker[figure] for worker in self.workers().values())
+
+    def fresh(self):
+        """The cluster's status, with figures that each healthy node made after this call began.
+
+        A node's next report may be on its way already. It makes the one after that only once that is answered.
+        """
+        heard = defaultdict(set)
+
+        def look():
+            cluster = self.cluster()
+            healthy = [node for node in cluster["workers"] + cluster["stores"] if node["healthy"]]
+            for node in healthy:
+                heard[node["name"]].add(node["heard_s"])
+            return all(len(heard[node["name"]]) > 2 for node in healthy) and cluster
+
+        return eventually(look)
+
+    def final(self, figure):
+        """By worker, a figure that counts all that it did before this call. Others trail by a report."""
+        return {worker["name"]: worker[figure] for worker in self.fresh()["workers"]}
+
+    def settle(self, condition=lambda: True, patience_s=60):
+        """Waits until `condition` holds, and the stores' copies will not change by themselves.
+
+        No pending audit is not enough. A write that was hedged may yet land, and its store asks for an audit only once
+        it has been quiet for a while. So no store may have written for that long either.
+        """
+
+        def writing(cluster):
+            return [store["writing_s"] for store in cluster["stores"]]
+
+        def is_at_rest():
+            if (before := self.cluster())["audits_pending"] or not condition():
+                return False
+            quiet_at = time.monotonic() + _QUIET_S
+            while time.monotonic() < quiet_at:
+                if writing(self.cluster()) != writing(before):
+                    return False
+                time.sleep(0.1)
+            return writing(after := self.fresh()) == writing(before) and not after["audits_pending"] and condition()
+
+        eventually(is_at_rest, patience_s)
 
     def signal(self, name, number):
         os.killpg(self.nodes[name]["pid"], number)

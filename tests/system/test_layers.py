@@ -103,8 +103,10 @@ def test_a_lost_workers_rows_go_on_without_its_layers(farm):
 
 
 def test_a_worker_in_the_tier_is_not_held_to_the_link(start_farm):
-    farm = start_farm(link_mb_s=2, tier_workers=1)
-    farm.run(scan := random_scan(rows=ROWS, columns=300, angles=100, tolerance=0))
+    """Which rows it gets beside others depends on who is late, so tests/coordinator/test_tier_workers.py has that."""
+    link_mb_s = 0.02
+    farm = start_farm(link_mb_s=link_mb_s, workers=1, tier_workers=1)
+    farm.run(scan := random_scan(rows=ROWS, columns=300, angles=100, tolerance=0, deadline_s=3600))
     stored = sum(len(farm.get(f"{scan_path(scan.name)}/packed/slices/{row}").content) for row in range(ROWS))
-    eventually(lambda: farm.total("returned_bytes") >= stored)  # The figures come with the workers' next reports.
-    assert farm.workers()["worker-1"]["returned_bytes"] > 2 * farm.workers()["worker-0"]["returned_bytes"]
+    assert farm.final("returned_bytes")["worker-0"] >= stored
+    assert stored > 2 * 120 * link_mb_s * 1e6  # The link would take over twice as long as `run` waits.

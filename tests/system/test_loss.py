@@ -18,12 +18,16 @@ from tests.waiting import eventually
 
 
 def settled(farm, *scans):
-    """A hedged write may leave a third copy after a scan's first audit. Its store asks for another only 2 s later."""
+    """Runs the scans, and leaves each of their blobs on just two stores."""
     for scan in scans:
         farm.run(scan)
-    for scan in scans:
-        eventually(lambda scan=scan: set(Counter(copy.name for copy in copies_of(farm, scan, "")).values()) == {2})
-    eventually(lambda: farm.cluster()["audits_pending"] == 0)
+    farm.settle(lambda: all(blobs_kept_twice(copies_of(farm, scan, "")) for scan in scans))
+
+
+def blobs_kept_twice(copies):
+    """Their names, or none unless each has just two copies."""
+    counts = Counter(copy.name for copy in copies)
+    return sorted(counts) if set(counts.values()) == {2} else []
 
 
 def copies_of(farm, scan, prefix):
@@ -160,10 +164,14 @@ def test_silent_stores_make_data_unreachable_and_old_scans_are_copied_only_after
     first, second = (copy.store for copy in copies_of(farm, old, "projections.0."))
 
     def copies_elsewhere(scan):
-        return sum(copy.store != first for copy in copies_of(farm, scan, ""))
+        return [copy for copy in copies_of(farm, scan, "") if copy.store != first]
+
+    def is_mended(scan, blobs):
+        """A slow or killed store may cost a frame its receipt. The leader then adds a list of winners."""
+        return sum(not name.startswith("winners.") for name in blobs_kept_twice(copies_elsewhere(scan))) == blobs
 
     farm.kill(first)
-    eventually(lambda: copies_elsewhere(running) == 2 * len(running.slots))  # A frame less, and its declaration.
+    eventually(lambda: is_mended(running, len(running.slots)))  # A frame less, and its declaration.
     farm.kill(second)
     assert "projections/0" in eventually(lambda: farm.status(old)["unreachable"])["some"]
     assert old.name in farm.cluster()["some_unreachable"] and farm.cluster()["lost_scans"] == 0
@@ -175,7 +183,7 @@ def test_silent_stores_make_data_unreachable_and_old_scans_are_copied_only_after
     config = farm.file.with_name("config.toml")
     config.write_text(f"repair_after_s = 4\n{config.read_text()}")
     restart(farm, "coordinator-0")
-    eventually(lambda: copies_elsewhere(old) == all_copies and farm.cluster()["repairs_pending"] == 0)
+    eventually(lambda: len(copies_elsewhere(old)) == all_copies and farm.cluster()["repairs_pending"] == 0)
 
 
 def test_draining_a_dead_store_ends_its_grace(start_farm):

@@ -1,0 +1,58 @@
+"""Python runs this at its start, if it is on PYTHONPATH. No delay is so long that its node counts as down."""
+
+import asyncio
+import os
+import random
+import sys
+import time
+
+
+def delay_writes(is_chosen):
+    """For longer than a hedge waits, so the copy lands after two others."""
+    from slicefarm.store.keeping.disk import Disk
+
+    def write(disk, scan_id, blobs, write=Disk.write):
+        if is_chosen(blobs):
+            time.sleep(random.uniform(0.5, 1.2))
+        write(disk, scan_id, blobs)
+
+    Disk.write = write
+
+
+def writes():
+    delay_writes(lambda _: random.random() < 0.05)
+
+
+def manifests():
+    """The last write of a scan, on one store."""
+    delay_writes(lambda blobs: "store-0" in sys.orig_argv and any(name.startswith("manifest") for name in blobs))
+
+
+def reports():
+    from slicefarm.net.leader import LeaderClient
+
+    async def call(leader, path, *others, call=LeaderClient.call):
+        if path in ("/workers", "/stores"):
+            await asyncio.sleep(random.uniform(0, 0.4))
+        return await call(leader, path, *others)
+
+    LeaderClient.call = call
+
+
+def loops():
+    import uvloop
+
+    def stall(loop):
+        time.sleep(random.uniform(0.05, 0.5))
+        loop.call_later(random.uniform(1, 3), stall, loop)
+
+    async def stalling(main):
+        (loop := asyncio.get_running_loop()).call_later(random.uniform(0, 3), stall, loop)
+        return await main
+
+    uvloop.run = lambda main, run=uvloop.run: run(stalling(main))
+
+
+if "--config" in sys.orig_argv and {"store", "worker", "coordinator", "ledger"} & {*sys.orig_argv}:
+    for kind in os.environ["SLICEFARM_TEST_DELAYS"].split(","):
+        {"writes": writes, "manifests": manifests, "reports": reports, "loops": loops}[kind]()

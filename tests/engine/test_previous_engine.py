@@ -49,7 +49,8 @@ def test_it_vouches_for_no_ring_removal_no_jittering_repeats_and_no_older_engine
 
 
 def test_every_earlier_engine_has_the_fingerprint_of_its_release():
-    assert list(engine.fingerprints().values())[:3] == [OLDER, PREVIOUS, "fourier-8:0136f608dbdcb70e"]
+    released = [OLDER, PREVIOUS, "fourier-8:0136f608dbdcb70e", "fourier-9:0136f608dbdcb70e"]
+    assert list(engine.fingerprints().values())[:-1] == released
 
 
 @pytest.mark.parametrize(

@@ -8,17 +8,21 @@ from msgspec.structs import asdict
 from slicefarm.model.scan import ScanSettings
 
 
-class AsIn09(ScanSettings, frozen=True):
-    """Settings that go without the fixes that have changed a slice's bytes since release 0.9.0."""
+class AsIn10(ScanSettings, frozen=True):
+    """Settings that go without whatever has changed a slice's bytes since release 0.10.0."""
+
+
+class AsIn09(AsIn10, frozen=True):
+    """They also go without that release's fixes."""
 
 
 class AsIn08(AsIn09, frozen=True):
     """They also take the path of narrow scans at any width."""
 
 
-VERSIONS = {4: "fourier-6", 5: "fourier-7", 6: "fourier-8", 7: "fourier-9"}
+VERSIONS = {4: "fourier-6", 5: "fourier-7", 6: "fourier-8", 7: "fourier-9", 8: "fourier-10"}
 """By the cluster version from which new scans get them. Anything that changes a slice's bytes needs a new one."""
-_CLASSES = {"fourier-6": AsIn08, "fourier-7": AsIn08, "fourier-8": AsIn09}
+_CLASSES = {"fourier-6": AsIn08, "fourier-7": AsIn08, "fourier-8": AsIn09, "fourier-9": AsIn10}
 
 
 def version_at(cluster_version: int) -> str:

@@ -10,7 +10,8 @@ version by *finalising* the upgrade. Versions are numbered like the formats of f
 5   The ledger and its callers' marks have a lineage. This is release 0.8.0.
 6   Nodes shake hands, and the ledger holds the cluster version. This is release 0.9.0.
 7   A series may have `earlier_projections`, `absent_projections` and incomplete re-runs. The engine is `fourier-9`.
-    All nodes save and repair sidecars, and stores keep each other's receipts.
+    All nodes save and repair sidecars, and stores keep each other's receipts. This is release 0.10.0.
+8   The engine is `fourier-10`.
 """
 
 from typing import NamedTuple
@@ -30,7 +31,7 @@ class Span(NamedTuple):
         return f"version {self.newest}" if self.oldest == self.newest else f"versions {self.oldest} to {self.newest}"
 
 
-KNOWN = Span(6, 7)
+KNOWN = Span(6, 8)
 PARTS_OF_SERIES = 7
 EDITIONS_OF_LINKS = 7
 SECOND_RECEIPTS = 7

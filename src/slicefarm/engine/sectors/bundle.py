@@ -2,7 +2,7 @@
 
 A late centre is a phase that grows with the distance from the grid's origin. Near the origin that is not smooth, so
 it cannot be applied to cells. There each ray's samples are kept instead, and spread at the end as the *core*.
-Release 0.9.0 spread the other cells with a narrower kernel, which wraps ghosts of what is outside into the slice.
+Before `fourier-10` the other cells had a narrower kernel, which wraps ghosts of what is outside into the slice.
 """
 
 import contextlib
@@ -26,7 +26,7 @@ from slicefarm.engine.sectors.schedule import Schedule, schedule_within
 from slicefarm.engine.sectors.sheet import Cells, Cut, Mix, Sheet
 from slicefarm.engine.sums_memory import KeptSector
 from slicefarm.engine.threads import Threads
-from slicefarm.model.engines import AsIn09
+from slicefarm.model.engines import AsIn10
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import BUNDLE as BUNDLE
 from slicefarm.model.sectors import has_dense_angles
@@ -86,7 +86,7 @@ class Bundle:
         self.narrow = (
             narrow_flattening(plan.slice_columns) if (is_dense := has_dense_angles(settings)) else self.flattening
         )
-        self.is_narrow = isinstance(settings, AsIn09) and shifts and is_dense and not settings.paganin
+        self.is_narrow = isinstance(settings, AsIn10) and shifts and is_dense and not settings.paganin
         self._of_rays = self.narrow if self.is_narrow else self.flattening
         schedules = course.schedules(self._of_rays.reach, shifts)
         self._sheets = [self._sheet_of_rays(schedule, side) for side, schedule in schedules.items()]

@@ -12,7 +12,7 @@ from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.medians import middle, scatter
 from slicefarm.engine.ramp import passed
 from slicefarm.engine.tables import shared
-from slicefarm.model.engines import AsIn09
+from slicefarm.model.engines import AsIn10
 from slicefarm.model.processing import FilterName
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import LEAST_FLATS
@@ -29,7 +29,7 @@ _PLAINLY_LESS = 0.85
 def rounds_by_noise(settings: ScanSettings) -> bool:
     """Phase retrieval leaves noise that is too slight and too smooth for a slice's roughness to show it."""
     shows_noise = min(settings.columns, settings.angles) >= _LEAST_SIDE
-    return bool(settings.paganin and settings.tolerance) and shows_noise and not isinstance(settings, AsIn09)
+    return bool(settings.paganin and settings.tolerance) and shows_noise and not isinstance(settings, AsIn10)
 
 
 class Noise:

@@ -12,7 +12,8 @@ import struct
 
 import psutil
 
-_PIDFD_GETFD = 438
+_PIDFD_OPEN, _PIDFD_GETFD = 434, 438
+"""Python has no function for the second, and conda-forge's has none for the first."""
 _TCP_INFO = struct.Struct("2xBB52xI")
 """Unanswered retransmissions, unanswered probes, and the milliseconds since the last acknowledgement."""
 _SILENT_MS = 1500
@@ -20,13 +21,13 @@ _SILENT_MS = 1500
 
 def hang_up_on_the_silent(pid: int) -> None:
     """Does nothing where the kernel lends no sockets: before Linux 5.6, or if that is not permitted."""
+    syscall = ctypes.CDLL(None).syscall
+    if (process := syscall(_PIDFD_OPEN, pid, 0)) < 0:
+        return
     with contextlib.suppress(OSError, psutil.Error), contextlib.ExitStack() as stack:
-        stack.callback(os.close, process := os.pidfd_open(pid))
+        stack.callback(os.close, process)
         for connection in psutil.Process(pid).net_connections("tcp"):
-            if (
-                connection.raddr
-                and (borrowed := ctypes.CDLL(None).syscall(_PIDFD_GETFD, process, connection.fd, 0)) >= 0
-            ):
+            if connection.raddr and (borrowed := syscall(_PIDFD_GETFD, process, connection.fd, 0)) >= 0:
                 stack.callback(os.close, borrowed)
                 stack.callback((link := socket.socket(fileno=borrowed)).detach)
                 info = link.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)

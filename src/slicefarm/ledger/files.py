@@ -1,10 +1,12 @@
-"""Small files that are replaced whole, survive a power loss and carry a checksum."""
+"""How small files come to survive a power loss. They are replaced whole and carry a checksum, or they only grow."""
 
+import contextlib
 import os
 import tempfile
 import time
+from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import TypeVar
+from typing import BinaryIO, TypeVar
 
 import msgspec
 
@@ -48,6 +50,33 @@ def write_synced(path: Path, content: bytes | bytearray | memoryview) -> None:
         file.write(content)
         file.flush()
         os.fsync(file.fileno())
+
+
+@contextlib.contextmanager
+def appending(path: Path) -> Iterator[BinaryIO]:
+    """What the block writes is synced at its end. The name is synced first, so a file with any bytes keeps it."""
+    with path.open("ab") as file:
+        if not file.tell():
+            sync_directory(path.parent)
+        yield file
+        file.flush()
+        os.fdatasync(file)
+
+
+def append_lines(path: Path, entries: Iterable[object]) -> None:
+    """One line of JSON for each."""
+    with appending(path) as file:
+        file.writelines(b"\n" + msgspec.json.encode(entry) for entry in entries)  # The last line may be torn.
+
+
+def read_lines(path: Path, kind: type[T]) -> list[T]:
+    """Skips torn lines. A missing file has none."""
+    entries = []
+    with contextlib.suppress(FileNotFoundError):
+        for line in path.read_bytes().splitlines():
+            with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+                entries.append(msgspec.json.decode(line, type=kind))
+    return entries
 
 
 def place_aside(data_dir: Path) -> Path:

@@ -1,15 +1,12 @@
 """The operator's links that this store has been told are revoked, one JSON line each. They outlast the ledger."""
 
 import asyncio
-import contextlib
-import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import msgspec
 from aiohttp import web
 
-from slicefarm.ledger.files import sync_directory
+from slicefarm.ledger.files import append_lines, read_lines
 from slicefarm.model.errors import unavailable
 from slicefarm.net.server import message_response, read_message
 
@@ -32,15 +29,7 @@ class Revocations:
             raise unavailable(f"Cannot use {self._path}: {error.strerror}.") from error
 
     def _with(self, more: set[_Link]) -> set[_Link]:
-        known = set[_Link]()
-        with contextlib.suppress(FileNotFoundError):
-            for line in self._path.read_bytes().splitlines():
-                with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
-                    known.add(msgspec.json.decode(line, type=_Link))
+        known = set(read_lines(self._path, tuple[str, str]))
         if new := more - known:
-            with self._path.open("ab") as file:
-                file.writelines(b"\n" + msgspec.json.encode(each) for each in new)  # The last line may be torn.
-                file.flush()
-                os.fdatasync(file)
-            sync_directory(self._path.parent)
+            append_lines(self._path, new)
         return known | more

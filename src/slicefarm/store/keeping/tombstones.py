@@ -1,18 +1,15 @@
 """The scans that this store has been told are deleted, one JSON line each. A rebuilt ledger learns of them here."""
 
 import asyncio
-import contextlib
-import os
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
-import msgspec
 from aiohttp import web
 
 from slicefarm.blobs.protocol import Erasure
-from slicefarm.ledger.files import sync_directory
+from slicefarm.ledger.files import append_lines, read_lines
 from slicefarm.model.errors import unavailable
 from slicefarm.model.labels import Tombstone
 from slicefarm.model.moments import LedgerMoment
@@ -68,21 +65,11 @@ class Tombstones:
 
     def add(self, tombstone: Tombstone) -> None:
         if (key := _key(tombstone)) not in (known := self._loaded()):
-            with self._path.open("ab") as file:
-                file.write(b"\n" + msgspec.json.encode(tombstone))  # The last line may be torn.
-                file.flush()
-                os.fdatasync(file)
-            if not known:
-                sync_directory(self._path.parent)
+            append_lines(self._path, [tombstone])
             known.add(key)
 
     def read(self) -> list[Tombstone]:
-        found = []
-        with contextlib.suppress(FileNotFoundError):
-            for line in self._path.read_bytes().splitlines():
-                with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
-                    found.append(msgspec.json.decode(line, type=Tombstone))
-        return found
+        return read_lines(self._path, Tombstone)
 
 
 def _key(tombstone: Tombstone) -> _Key:

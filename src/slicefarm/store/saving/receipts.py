@@ -7,7 +7,6 @@ ledger is then lost, only a receipt tells which had won. Audits soon drop such r
 import asyncio
 import contextlib
 import logging
-import os
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import NoReturn
@@ -16,7 +15,7 @@ from aiohttp import web
 
 from slicefarm.blobs.client import Stores
 from slicefarm.ledger.batching import Batcher
-from slicefarm.ledger.files import sync_directory
+from slicefarm.ledger.files import appending
 from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.sidecars import RECEIPT_BYTES, receipt_of
@@ -99,13 +98,8 @@ class Receipts:
         with contextlib.suppress(FileNotFoundError):
             if self._path.stat().st_size >= _FILE_BYTES:
                 self._path.replace(self._older)
-        with self._path.open("ab") as file:
-            size_bytes = file.tell()
-            file.write(bytes(-size_bytes % RECEIPT_BYTES) + receipts)  # The last may be torn.
-            file.flush()
-            os.fdatasync(file)
-        if not size_bytes:
-            sync_directory(self._path.parent)
+        with appending(self._path) as file:
+            file.write(bytes(-file.tell() % RECEIPT_BYTES) + receipts)  # The last may be torn.
 
     async def _look_up(self, request: web.Request) -> web.Response:
         try:

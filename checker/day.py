@@ -15,9 +15,9 @@ import aiohttp
 
 from checker.history import History, Period
 from checker.lab.cluster import Cluster
+from checker.lab.inspection import settled_audit
 from checker.lab.layout import Layout
 from checker.lab.rolling import restart_one_by_one
-from checker.run import settled_audit
 from checker.workload.groups import Group, for_each, look_around
 from checker.workload.mix import FINISH_WITHIN_S
 from checker.workload.readers import browse, read_frames

@@ -201,7 +201,9 @@ class Audit(Entry, frozen=True, kw_only=True):
     ended_copies: int = 2
     """How many the cluster promises of a scan that has ended."""
     series: list[str] = []
-    """If the stores should hold just one series, its frames and slices. They may lie in any of its folders."""
+    """If the stores should hold a series, its frames and slices. They may lie in any of its folders."""
+    series_id: str = ""
+    """So begin the names of those folders."""
 
 
 class Remains(Entry, frozen=True, kw_only=True):

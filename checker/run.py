@@ -6,16 +6,17 @@ import functools
 import os
 import random
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 
 import msgspec
 
-from checker.history import Audit, Call, Declared, Drained, Fault, History, Remains, Restart
-from checker.judge.copies import UNSEEN, archive_matches, no_orphans, stores_can_rebuild, two_copies
-from checker.lab.cluster import REPAIR_WITHIN_S, Cluster
+from checker.history import Fault, History, Remains
+from checker.judge.copies import UNSEEN
+from checker.lab.cluster import Cluster
 from checker.lab.facility import Facility
 from checker.lab.faults import WARM_UP_S, Saboteur
+from checker.lab.inspection import drained, settled_audit
 from checker.lab.plan import Plan, Sequel, Step
 from checker.lab.sequel import SequelRun
 from checker.workload.client import Access, Client, connect
@@ -67,7 +68,7 @@ async def run_in_lab(seed: int, plan: Plan, cluster: Cluster, history: History) 
                 supervisor.cancel()
         else:
             store = random.Random(f"drain {seed}").choice(cluster.role("store"))
-            history.add(await _drained(cluster, client, store.node.name))
+            history.add(await drained(cluster, client, store.node.name))
             history.add(await settled_audit(cluster, client))
         supervisor.cancel()
 
@@ -140,46 +141,6 @@ async def _add_references(workload: Workload, groups: Groups, at_once: int) -> N
     workload.client.history.entries += await references(
         workload.reference_makers() + groups.reference_makers(), at_once
     )
-
-
-async def _drained(cluster: Cluster, client: Client, store: str) -> Drained:
-    history, done = client.history, False
-    deadline_s = history.now_s() + REPAIR_WITHIN_S
-    # A drain of unknown outcome may have landed after its own undoing, and two at once would be refused.
-    for node, draining in (await client.insist(client.nodes)).draining.items():
-        if draining:
-            await client.insist(client.drain, node, False)
-    await client.insist(client.drain, store, True)
-    while not done and history.now_s() < deadline_s:
-        await asyncio.sleep(0.05)
-        status = await client.cluster()
-        done = bool(status and any(each.name == store and each.scans_to_move == 0 for each in status.stores))
-    # A pack with no blob may still hold a draft. If it stays, the next audit shows it.
-    copies = [copy for copy in cluster.copies(without=store) if copy.file not in ("pack", "index")]
-    return Drained(store=store, at_s=history.now_s(), done=done, copies=copies)
-
-
-async def settled_audit(cluster: Cluster, client: Client, series: Sequence[str] = ()) -> Audit:
-    """Scrubbing and clean-up run in the background, so look until the disks are right or time is up."""
-    history = client.history
-    scans = [scan for scan in history.all(Declared) if not scan.hoarded]
-    deadline_s = history.now_s() + REPAIR_WITHIN_S
-    while True:
-        audit = Audit(
-            at_s=history.now_s(),
-            copies=cluster.copies(),
-            archive=cluster.archived(),
-            ended_copies=2 + cluster.layout.in_racks,
-            series=list(series),
-        )
-        trial = History(
-            [*(each for each in history.entries if isinstance(each, Declared | Call | Fault | Restart)), audit]
-        )
-        rules = two_copies, stores_can_rebuild, no_orphans, archive_matches
-        if audit.at_s > deadline_s or not any(breach for rule in rules for breach in rule(trial)):
-            return audit
-        await asyncio.sleep(1)
-        await asyncio.gather(*(client.status(client.endpoints[0], scan.scan) for scan in scans))
 
 
 async def run_against(cluster_file: Path, seed: int, seconds: float, history: History, history_file: Path) -> None:

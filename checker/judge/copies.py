@@ -169,8 +169,11 @@ def _held(audit: Audit) -> Counter[frozenset[str]]:
     folders = defaultdict(set)
     for folder, blob in _by_blob(audit):
         folders[folder].add(blob)
-    held = [frozenset(blobs - _describing(blobs)) for blobs in folders.values()]
-    return Counter([frozenset[str]().union(*held)] if audit.series else held)
+    held = {folder: frozenset(blobs - _describing(blobs)) for folder, blobs in folders.items()}
+    if audit.series:
+        of_series = [held.pop(folder) for folder in folders if folder.startswith(audit.series_id)]
+        held[audit.series_id] = frozenset[str]().union(*of_series)
+    return Counter(held.values())
 
 
 def _describing(blobs: set[str]) -> set[str]:
@@ -179,9 +182,9 @@ def _describing(blobs: set[str]) -> set[str]:
 
 
 def _expected(history: History, audit: Audit) -> Counter[frozenset[str]]:
-    if audit.series:
-        return Counter([frozenset(audit.series)])
-    return Counter(blobs for _, blobs, archived in _kept(history, audit) if not archived)
+    kept = _kept(history, audit)
+    scans = [blobs for story, blobs, archived in kept if not archived and "/volumes/" not in story.declared.scan]
+    return Counter([*scans, frozenset(audit.series)] if audit.series else scans)
 
 
 def _kept(history: History, audit: Audit) -> Iterator[tuple[Story, frozenset[str], bool]]:

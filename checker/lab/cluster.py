@@ -16,23 +16,21 @@ import aiohttp
 import msgspec
 import psutil
 
-from checker.history import Archived, Copy, Exit, History, Repair, Usage
+from checker.history import Exit, History, Usage
 from checker.lab.clock import Clock
-from checker.lab.copies import StoredCopy, contents_in, is_undescribed
 from checker.lab.disks import Folder, Volume
+from checker.lab.inspection import Inspected
 from checker.lab.layout import Layout, Node
 from checker.lab.network import Bridge, Loopback
-from checker.lab.slices import is_its_slice
 from checker.lab.system import call
 from checker.lab.task_errors import TaskErrors
 from checker.workload.client import Access, Client, Pool, connect
-from checker.workload.scans import SLICEFARM, digest
+from checker.workload.scans import SLICEFARM
 from slicefarm.client import AsyncClient
 from slicefarm.client.access import operator_access
 from slicefarm.model.config import load_config
 
 START_WITHIN_S = 90
-REPAIR_WITHIN_S = 60
 STOP_WITHIN_S = 10
 FIRST_PORT = 21000
 PORTS_PER_NODE = 4
@@ -124,19 +122,18 @@ class Process:
         return code if self._child is child else None
 
 
-class Cluster:
+class Cluster(Inspected):
     def __init__(self, layout: Layout, scratch: Path, logs: Path, private: bool) -> None:
         """`private` says that this process runs under `system.PRIVATE`, and may make hosts and disks."""
         self.layout, self.scratch, nodes = layout, scratch, layout.nodes()
-        self.scrubbing_s = 0.0
-        """How much longer damage may last, in a run with so many blobs that a store needs minutes to read them."""
         self.machines = sorted({node.machine for node in nodes})
         if private:
             call("ip", "link", "set", "lo", "up")
         # A cluster on SQLite must have one host.
         self.network = Bridge(self.machines) if private and layout.etcd else Loopback()
         self.archive = (Volume if private else Folder)(scratch / "archive")
-        self.archive.data_dir.mkdir()
+        self.archive_dir = self.archive.data_dir
+        self.archive_dir.mkdir()
         call("sync", "--file-system", self.archive.root)
         self.processes, self.config_file = [], logs / "config.toml"
         self.grown_file = logs / "grown.toml"
@@ -208,64 +205,8 @@ class Cluster:
                     process.start()
             await asyncio.sleep(0.3)
 
-    async def wait_for_repair(
-        self, client: Client, damaged: dict[StoredCopy | Path, bytes], tidy: bool = False
-    ) -> bool:
-        """Until the damaged copies are gone, and the cluster has called itself whole (or `tidy`) for over a second."""
-        start_s = unsettled_s = client.history.now_s()
-        obstacle, is_settled, within_s = "", False, REPAIR_WITHIN_S + self.scrubbing_s * bool(damaged)
-        # Time alone proves nothing: a checker that is short of CPU may sleep through all of it.
-        while (now_s := client.history.now_s()) < start_s + within_s:
-            if is_settled and now_s >= unsettled_s + 1.3:
-                break
-            unmended = [copy for copy, bad in damaged.items() if copy.read_bytes().startswith(bad)]
-            if found := f"damage in {unmended[:3]}" if unmended else await self._why_unsettled(client, tidy):
-                obstacle, unsettled_s = found, client.history.now_s() + 0.2
-            is_settled = not found
-            await asyncio.sleep(0.2)
-        done = now_s < start_s + within_s
-        client.history.add(Repair(start_s=start_s, end_s=now_s, done=done, obstacle=obstacle))
-        return done
-
-    def archived(self) -> list[Archived]:
-        """A file counts only if its two copies agree. One that lacks its twin is listed as `single.NAME`."""
-        trees, found = (self.archive.data_dir, self.archive.data_dir / "second-copies"), []
-        for scan_id in sorted({folder.name for tree in trees for folder in tree.glob("[0-9a-f]*")}):
-            first, second = ({file.name: digest(_read(file)) for file in _listed(tree / scan_id)} for tree in trees)
-            files = {n if first.get(n) == second.get(n) else f"single.{n}": d for n, d in (second | first).items()}
-            files.pop("scan.json", None)
-            described = msgspec.json.decode(_read(trees[0] / scan_id / "scan.json") or b"{}")
-            found.append(Archived(described.get("name", ""), files))
-        return found
-
-    def copies(self, without: str = "") -> list[Copy]:
-        return [
-            Copy(
-                store.node.machine,
-                copy.folder.name,
-                copy.name,
-                digest(content),
-                is_its_slice(copy.name, content),
-                is_undescribed(copy),
-                store.node.name,
-                store.node.rack,
-            )
-            for store in self.role("store")
-            if store.node.name != without
-            for copy, content in contents_in(store.disk.data_dir)
-        ]
-
-    async def _why_unsettled(self, client: Client, tidy: bool) -> str | None:
-        status = await client.cluster()
-        if status is None or not status.admitting:
-            return "no coordinator is admitting"
-        healthy = {store.name for store in status.stores if store.healthy}
-        healthy |= {worker.name for worker in status.workers if worker.healthy}
-        if unhealthy := {process.node.name for process in self.role("store") + self.role("worker")} - healthy:
-            return f"{sorted(unhealthy)} are not healthy"
-        if status.repairs_pending or (tidy and status.audits_pending):
-            return f"{status.repairs_pending} repairs and {status.audits_pending} audits are pending"
-        return None
+    def members(self) -> dict[Node, Path]:
+        return {process.node: process.disk.data_dir for process in self.processes}
 
     def _config(self) -> dict[str, Any]:
         layout = self.layout
@@ -290,18 +231,3 @@ class Cluster:
             if node.role != "worker":
                 config.setdefault(f"{node.role}s", []).append(entry)
         return config
-
-
-def _read(path: Path) -> bytes:
-    """A running store may remove a file at any moment, and a disk without power cannot be read."""
-    try:
-        return path.read_bytes()
-    except OSError:
-        return b""
-
-
-def _listed(folder: Path) -> list[Path]:
-    try:
-        return list(folder.iterdir())
-    except FileNotFoundError:
-        return []

@@ -8,8 +8,9 @@ from collections import defaultdict
 import msgspec
 
 from checker.history import Audit
-from checker.lab.cluster import REPAIR_WITHIN_S, Cluster, Process
+from checker.lab.cluster import Cluster, Process
 from checker.lab.faults import WARM_UP_S, Saboteur
+from checker.lab.inspection import REPAIR_WITHIN_S
 from checker.lab.placement import Misplacing
 from checker.lab.plan import ON_PLACEMENT, Step
 from checker.lab.system import call

@@ -6,10 +6,11 @@ import random
 from collections.abc import AsyncIterator, Awaitable, Callable
 
 from checker.history import Repair, Spared
-from checker.lab.cluster import REPAIR_WITHIN_S, Cluster, Process
+from checker.lab.cluster import Cluster, Process
 from checker.lab.copies import UNREADABLE, choose_sectors, flip_lines
 from checker.lab.disks import Volume
 from checker.lab.faults import Saboteur
+from checker.lab.inspection import REPAIR_WITHIN_S
 from checker.lab.plan import Sequel
 from checker.lab.system import call
 from checker.workload.client import Client

@@ -12,7 +12,7 @@ from typing import Literal
 from checker.history import Due, Reference
 from checker.workload.client import Client
 from checker.workload.readers import wait_until
-from checker.workload.scans import Pixels, Scan, reconstruct, rival
+from checker.workload.scans import Pixels, Reconstruct, Scan, rival
 
 Fate = Literal["complete", "abandon", "cancel", "delete_early", "delete_late"]
 SENDERS = 8
@@ -61,6 +61,12 @@ class Detector:
         await asyncio.gather(fault(), self.stream(frames[first:], untidy=False))
         await self.wait_for("complete")
 
+    async def send_in_order(self) -> None:
+        self.client.history.add(self.scan.declared())
+        await self._open()
+        await self.stream(list(self.scan.frames), untidy=False)
+        await self.wait_for("complete")
+
     async def run_tidily(self) -> bool:
         """Asks once, and returns whether the scan was accepted."""
         history = self.client.history
@@ -84,7 +90,7 @@ class Detector:
     async def wait_for(self, *states: str) -> None:
         await wait_until(self.client, self.scan.name, lambda report: report.state in states)
 
-    async def reference(self) -> Reference:
+    async def reference(self, reconstruct: Reconstruct) -> Reference:
         return await reconstruct(self.scan, self.winners)
 
     async def contest(self) -> None:

@@ -7,11 +7,10 @@ import random
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass, field, replace
 
-from checker.history import Reference
 from checker.workload.client import Client
 from checker.workload.mix import FINISH_WITHIN_S
 from checker.workload.readers import Thing, browse, lately, read_everything, read_frames
-from checker.workload.scans import Remake, Scan, uneven_scan
+from checker.workload.scans import Maker, Remake, Scan, uneven_scan
 from checker.workload.scientist import ENDINGS, Scientist
 from checker.workload.sharing import drain_by_turns, hoard, lend_tokens, trespass
 from slicefarm.model.scan import group_of
@@ -119,7 +118,7 @@ class Groups:
             async with asyncio.timeout(seconds):
                 await asyncio.gather(*self._readers())
 
-    def reference_makers(self) -> list[Callable[[], Awaitable[Reference]]]:
+    def reference_makers(self) -> list[Maker]:
         return [maker for scientist in self._scientists for maker in scientist.reference_makers()]
 
     def _readers(self) -> list[Coroutine[None, None, None]]:

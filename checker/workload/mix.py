@@ -7,11 +7,10 @@ import random
 from collections.abc import Awaitable, Callable
 from dataclasses import replace
 
-from checker.history import Reference
 from checker.workload.client import Client
 from checker.workload.detector import Detector, Fate
 from checker.workload.readers import browse, probe_apart, read_everything, read_some
-from checker.workload.scans import Scan, noisy_scan, uneven_scan
+from checker.workload.scans import Maker, Scan, noisy_scan, uneven_scan
 
 FINISH_WITHIN_S = 60.0
 """After the last fault has healed."""
@@ -77,7 +76,7 @@ class Workload:
                     group.create_task(self.client.reopen(self._rng.choice(self.client.endpoints), detector.scan))
                     await asyncio.sleep(0.1)
 
-    def reference_makers(self) -> list[Callable[[], Awaitable[Reference]]]:
+    def reference_makers(self) -> list[Maker]:
         return [detector.reference for detector in self._detectors if detector.scan.name in self.client.ingest]
 
     async def _start_scans(self, detectors: asyncio.TaskGroup) -> None:

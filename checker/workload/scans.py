@@ -118,6 +118,11 @@ class Remake:
         return Declared(scan=self.name, rows=self.rows, frames=[], optional=optional, **facts)
 
 
+Reconstruct = Callable[[Scan, dict[str, Pixels]], Awaitable[Reference]]
+"""It takes a scan, and the frames that won in place of its own."""
+Maker = Callable[[Reconstruct], Awaitable[Reference]]
+
+
 def stack(frames: dict[str, Pixels], kind: str) -> list[Pixels]:
     return [pixels for frame, pixels in frames.items() if frame.startswith(kind)]
 
@@ -149,13 +154,21 @@ def noisy_scan(
     return Scan(name, angles_deg.tolist(), center, len(frames) / seconds, frames)
 
 
-def uneven_scan(name: str, rng: random.Random) -> Scan:
-    shape = rng.randint(12, 90), rng.choice([1, 3, 7, 17, 33, 41]), rng.randint(17, 80)
+def uneven_scan(name: str, rng: random.Random, largest: tuple[int, int, int] = (90, 41, 80)) -> Scan:
+    heights = [rows for rows in (1, 3, 7, 17, 33, 41) if rows <= largest[1]]
+    shape = rng.randint(12, largest[0]), rng.choice(heights), rng.randint(17, largest[2])
     dtype = rng.choice(["uint16"] * 5 + ["uint8", "uint32", "float32"])
     seed = rng.getrandbits(32)
     scan = noisy_scan(name, seed, shape, seconds=rng.uniform(1, 3), dtype=dtype, stitched=seed % 5 == 0)
     phase = {"paganin": DELTA_BETAS[seed % 3]} if seed % 4 == 0 else {}
     return replace(scan, recipe=phase | _corrections(scan, random.Random(seed), may_resample=seed % 5 > 0))
+
+
+def interlaced(scan: Scan, passes: int) -> Scan:
+    """The same projections, taken in so many passes."""
+    order = sorted(range(len(scan.angles_deg)), key=lambda index: index % passes)
+    taken = {f"projections/{place}": scan.frames[f"projections/{index}"] for place, index in enumerate(order)}
+    return replace(scan, angles_deg=[scan.angles_deg[index] for index in order], frames=scan.frames | taken)
 
 
 def _corrections(scan: Scan, rng: random.Random, may_resample: bool) -> dict[str, Any]:
@@ -211,7 +224,9 @@ def rival(pixels: Pixels) -> Pixels:
     return np.asarray(pixels // 2, dtype=pixels.dtype)
 
 
-async def reconstruct_remake(remake: Remake, winners: dict[str, Pixels], lent: dict[str, Pixels]) -> Reference:
+async def reconstruct_remake(
+    remake: Remake, winners: dict[str, Pixels], lent: dict[str, Pixels], reconstruct: Reconstruct
+) -> Reference:
     """From whole volumes, so that the choice of rows is not left to the product. `lent` are the lender's winners."""
     source, asked, sweep = remake.source, remake.asked, remake.asked.sweep
     frames, recipe = source.frames | winners, dict(source.recipe)
@@ -231,12 +246,12 @@ async def reconstruct_remake(remake: Remake, winners: dict[str, Pixels], lent: d
     return Reference(scan=remake.name, rows=[whole.rows[row] for row in remake.chosen], center=whole.center)
 
 
-async def references(makers: Iterable[Callable[[], Awaitable[Reference]]], at_once: int) -> list[Reference]:
+async def references(makers: Iterable[Maker], at_once: int) -> list[Reference]:
     room = asyncio.Semaphore(at_once)
 
-    async def make(maker: Callable[[], Awaitable[Reference]]) -> Reference:
+    async def make(maker: Maker) -> Reference:
         async with room:
-            return await maker()
+            return await maker(reconstruct)
 
     return await asyncio.gather(*map(make, makers))
 

@@ -3,17 +3,15 @@
 import asyncio
 import functools
 import random
-from collections.abc import Awaitable, Callable
 from dataclasses import replace
 from typing import Literal, get_args
 
 import msgspec
 
-from checker.history import Reference
 from checker.workload.client import Client
 from checker.workload.detector import Detector
 from checker.workload.readers import POLL_S, read_everything, wait_until
-from checker.workload.scans import Remake, Scan, reconstruct_remake, some_remake
+from checker.workload.scans import Maker, Remake, Scan, reconstruct_remake, some_remake
 from slicefarm.model.recipe import Rerun
 
 Ending = Literal["keep", "archive_first", "archive_beside", "delete_beside", "delete_archiving", "delete_archived"]
@@ -100,9 +98,9 @@ class Scientist:
         while (await self.client.insist(self.client.delete, name)).status == 409:
             await asyncio.sleep(0.05)
 
-    def reference_makers(self) -> list[Callable[[], Awaitable[Reference]]]:
+    def reference_makers(self) -> list[Maker]:
         lent = {name: lender.winners for name, lender in self._lenders.items()}
-        makers: list[Callable[[], Awaitable[Reference]]] = [
+        makers: list[Maker] = [
             functools.partial(reconstruct_remake, remake, self.detector.winners, lent.get(remake.name, {}))
             for remake in self._remakes
         ]

@@ -9,7 +9,7 @@ async def test_a_checker_that_oversleeps_does_not_take_repair_for_finished(monke
     async def oversleep(_):
         clock.return_value += 2
 
-    monkeypatch.setattr("checker.lab.cluster.asyncio", Mock(sleep=oversleep))
+    monkeypatch.setattr("checker.lab.inspection.asyncio", Mock(sleep=oversleep))
     cluster = Mock(
         scrubbing_s=0, _why_unsettled=AsyncMock(side_effect=["a store is down", "repairs are pending", None])
     )

@@ -16,6 +16,7 @@ from tests.system.test_reruns import rerun
 from tests.system.test_series import begin, finish, random_series, send, volume
 from tests.waiting import eventually
 from tests.web.test_stalled_series import press, show, stalled
+from tests.web.visitor import retype
 
 
 def complete(farm, series):
@@ -99,6 +100,28 @@ def test_a_sweep_is_of_the_volume_on_show(farm, visitor):
     image = farm.slice(sweep, 1)
     [source] = (number for number in range(4) if np.allclose(image, volume(series, number).reference[1], atol=1e-3))
     assert source == 2
+    expect(visitor.part("originKind")).to_have_text("row 1, from projection 24, of")
+
+
+def typed_while_answers_are_held(visitor, farm, series):
+    """The page shows volume 1. Then 2 is typed without Enter, and nothing that the page asks about it is answered."""
+    page = show(visitor, farm, series, 1)
+    page.route(re.compile(r"/volumes/2$"), lambda _: None)
+    retype(visitor.part("timeNumber"), "2")
+    return page
+
+
+def test_a_link_is_of_the_volume_that_was_just_typed(farm, visitor):
+    page = typed_while_answers_are_held(visitor, farm, complete(farm, random_series(48)))
+    with page.expect_request(re.compile("/links$")) as asked:
+        page.get_by_role("button", name="Make a link").click()
+    assert asked.value.url.endswith("/volumes/2/links")
+    expect(visitor.part("linkNote")).to_contain_text("can read volume 2")
+
+
+def test_a_sweep_is_of_the_volume_that_was_just_typed(farm, visitor):
+    page = typed_while_answers_are_held(visitor, farm, complete(farm, random_series(48)))
+    assert "-v2-" in made_by(page, "Sweep")
     expect(visitor.part("originKind")).to_have_text("row 1, from projection 24, of")
 
 

@@ -65,7 +65,7 @@ export class Cuts {
     ui.cuts.style.setProperty("--aspect", clamp(watch.side / watch.status.rows, TALLEST, WIDEST));
     this.#cuts = [this.#addCut("x", "y"), this.#addCut("y", "x")];
     this.#loop = new Loop(signal, LEAST_REST_MS, () => this.#gather());
-    this.#copyOf = watch.volume;
+    this.#copyOf = watch.loadedVolume;
     ui.exact.checked = watch.status.archive !== "done"; // Or a glance would read the whole volume from the archive.
     ui.exact.addEventListener("change", () => this.scanChanged());
     this.#moveTo({ x: watch.side / 2, y: watch.side / 2 });
@@ -76,8 +76,8 @@ export class Cuts {
   }
 
   scanChanged() {
-    if (this.#copyOf !== this.#watch.volume) this.#volume.clear();
-    this.#copyOf = this.#watch.volume;
+    if (this.#copyOf !== this.#watch.loadedVolume) this.#volume.clear();
+    this.#copyOf = this.#watch.loadedVolume;
     this.#draw();
     this.#loop.nudge();
   }
@@ -138,7 +138,7 @@ export class Cuts {
   }
 
   #isCurrent({ picture, fixed }) {
-    return picture?.place === this.#place[fixed] && picture.volume === this.#watch.volume;
+    return picture?.place === this.#place[fixed] && picture.volume === this.#watch.loadedVolume;
   }
 
   #markRow() {

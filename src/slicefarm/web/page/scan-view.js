@@ -76,7 +76,7 @@ function build(watch, context, earlier) {
   });
 
   function redraw() {
-    const [status, { recipe, volume }] = [watch.series ?? watch.status, watch];
+    const [status, { recipe, loadedVolume: volume }] = [watch.series ?? watch.status, watch];
     showProgress(ui, status);
     ui.cancel.hidden = ["complete", "cancelled", "failed"].includes(status.state);
     const warnings = status.warnings.filter((warning) => !watch.report.findings.some(({ detail }) => detail === warning));

@@ -116,7 +116,7 @@ export class SlicePanel extends EventTarget {
   }
 
   #isShown(row) {
-    return this.#shown?.row === row && this.#shown.volume === this.#watch.volume;
+    return this.#shown?.row === row && this.#shown.volume === this.#watch.loadedVolume;
   }
 
   #title(row) {
@@ -177,7 +177,7 @@ export class SlicePanel extends EventTarget {
   /** No worker has a sum for a scan that has stopped, so a frame stands in for the slice. */
   async #loadFrame(row) {
     const { state, saved_frames } = this.#watch.status;
-    const { volume } = this.#watch;
+    const volume = this.#watch.loadedVolume;
     const of = `${volume} ${saved_frames}`;
     const why = `This slice is not final, and the scan is ${state}.`;
     if (this.#shown && state !== "stalled") this.#show(null, row); // That partial slice will never grow.
@@ -222,7 +222,7 @@ export class SlicePanel extends EventTarget {
     ui.partial.hidden = !picture?.partial;
     setMessage(ui.assumed, picture?.assumed.join(" ") ?? "");
     ui.incompleteMark.hidden = !(picture && status.incomplete);
-    const { volume } = picture ?? this.#watch;
+    const volume = picture ? picture.volume : this.#watch.loadedVolume;
     const title = this.#title(row) + (this.#watch.series?.volumes > 1 ? ` of volume ${volume}` : "");
     setText(ui.sliceTitle, title + (picture ? (picture.partial ? ", partial" : ", final") : ""));
     if (!picture) return setText(ui.resolution, "");

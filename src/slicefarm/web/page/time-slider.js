@@ -21,9 +21,9 @@ export class TimeSlider {
   }
 
   scanChanged(isTyped = false) {
-    const [{ timeSlider, timeNumber, follow }, { chosen, series }] = [this.#ui, this.#watch];
-    timeSlider.max = timeNumber.max = Math.max(series.latest_volume ?? 0, chosen ?? 0);
-    timeSlider.value = chosen ?? timeSlider.max;
+    const [{ timeSlider, timeNumber, follow }, { chosen, series, volume }] = [this.#ui, this.#watch];
+    timeSlider.max = timeNumber.max = Math.max(series.latest_volume ?? 0, volume);
+    timeSlider.value = volume;
     if (isTyped || document.activeElement !== timeNumber) timeNumber.value = timeSlider.value;
     follow.checked = chosen === null;
   }

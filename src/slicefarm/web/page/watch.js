@@ -25,12 +25,12 @@ const REPORT_MS = 1000;
 const PIXELS = { uint8: Uint8Array, uint16: Uint16Array, uint32: Uint32Array, float32: Float32Array };
 
 const emptyFeed = () => ({ rows: new Set(), seq: 0 });
+const volumeOf = (series, chosen) => series && (chosen ?? series.latest_volume ?? 0);
 
-/** Sends "change" after each look at the scan, and "gone", with the problem, if it cannot be seen. */
+/** Sends "change" after each look at the scan or choice of a volume, and "gone", with the problem, if it cannot be seen. */
 export class Watch extends EventTarget {
-  /** Of a series, its own status. `status` and `recipe` are then those of `volume`. */
+  /** Of a series, its own status. `status` and `recipe` are then those of `loadedVolume`. */
   series = null;
-  volume = null;
   status = null;
   recipe = null;
   report = null;
@@ -54,9 +54,20 @@ export class Watch extends EventTarget {
     this.#loop = new Loop(signal, 200, () => this.#look());
   }
 
+  /** The volume that the page is turned to, or null outside a series. Its controls show this one, and all act on it. */
+  get volume() {
+    return volumeOf(this.series, this.chosen);
+  }
+
+  /** The one that the last answers were about. It trails `volume`, so it serves only to fetch and label what they describe. */
+  get loadedVolume() {
+    return this.status?.volume ?? null;
+  }
+
   choose(volume) {
     this.chosen = volume;
     this.#loop.nudge();
+    this.dispatchEvent(new Event("change"));
   }
 
   isFinal(row) {
@@ -110,7 +121,7 @@ export class Watch extends EventTarget {
 
   /** Gives `keep` each partial row of a small copy of the volume. Late rows are asked for at once, while more keep coming. */
   async overview(size, tries, keep) {
-    const [{ volume }, kept] = [this, new Set()];
+    const [volume, kept] = [this.loadedVolume, new Set()];
     for (let left = tries; ; left--) {
       const { rows, missing_rows, assumed } = await this.#ask(`/overview?size=${size}`, volume);
       for (const { url, ...about } of rows.filter(({ row, partial }) => partial && !kept.has(row))) {
@@ -119,12 +130,12 @@ export class Watch extends EventTarget {
         left = tries;
       }
       const isWhole = missing_rows.every((row) => kept.has(row)); // On slow workers, the first expire before the last come.
-      if (isWhole || left === 1 || volume !== this.volume) return { rows: Math.max(rows.length, kept.size), isWhole };
+      if (isWhole || left === 1 || volume !== this.loadedVolume) return { rows: Math.max(rows.length, kept.size), isWhole };
     }
   }
 
   async final(row, size) {
-    const key = `${this.volume} ${row} ${size}`;
+    const key = `${this.loadedVolume} ${row} ${size}`;
     const picture = this.#finals.get(key) ?? (await this.#picture("slices", row, size));
     this.#finals.delete(key);
     this.#finals.set(key, picture);
@@ -140,7 +151,7 @@ export class Watch extends EventTarget {
   /** The last projection that was saved, with its number. Null if there is none. Of a series, only volume 0 has one. */
   async lastProjection() {
     const { settings, origin } = this.recipe;
-    const { volume, status } = this;
+    const { loadedVolume: volume, status } = this;
     if (volume) return null;
     const first = volume === null ? 0 : (await this.windows()).first_projection;
     // A volume's origin counts from its own first projection, and its status from the series'.
@@ -154,7 +165,7 @@ export class Watch extends EventTarget {
 
   /** Of a complete volume, every pixel at this `place` along the `fixed` axis. */
   async cut(fixed, place) {
-    const { volume } = this;
+    const volume = this.loadedVolume;
     const path = `${this.#path(volume)}/region?${fixed}=${place}:${place + 1}`;
     return { ...(await this.#api.picture(path, this.#signal, CUT_ANSWER_MS)), place, volume };
   }
@@ -183,7 +194,7 @@ export class Watch extends EventTarget {
 
   async #picture(kind, row, size) {
     const query = size < this.side ? `?size=${size}` : "";
-    const { volume } = this;
+    const volume = this.loadedVolume;
     const answerMs = Math.max(PICTURE_ANSWER_MS, this.side ** 2 / UNPACKED_PIXELS_PER_MS);
     const picture = await this.#api.picture(`${this.#path(volume)}/${kind}/${row}${query}`, this.#signal, answerMs);
     return { ...picture, row, size, volume };
@@ -208,19 +219,18 @@ export class Watch extends EventTarget {
         return RESTING_REFRESH_MS;
       }
       if (series && this.chosen >= series.volumes) this.chosen = series.volumes - 1;
-      const volume = series && (this.chosen ?? series.latest_volume ?? 0);
+      const volume = volumeOf(series, this.chosen);
       const stage = `${status.state} ${status.center}`;
       const reportFor = isRunning(status) ? Math.floor(performance.now() / REPORT_MS) : stage;
       if (series) status = await this.#ask("", volume);
       const recipeFor = `${stage} ${volume}`; // A recipe is long, and changes only with these.
-      if (recipeFor !== this.#recipeFor) this.recipe = await this.#ask("/recipe", volume);
-      this.#recipeFor = recipeFor;
+      const recipe = recipeFor === this.#recipeFor ? this.recipe : await this.#ask("/recipe", volume);
       if (reportFor !== this.#reportFor) this.report = await this.#ask("/report");
       this.#reportFor = reportFor;
-      const feed = volume === this.volume ? this.#feed : emptyFeed();
+      const feed = volume === this.loadedVolume ? this.#feed : emptyFeed();
       if (status.state !== "complete" && status.final_slices > feed.rows.size) await this.#follow(feed, volume);
-      this.#feed = feed;
-      Object.assign(this, { series, volume, status });
+      [this.#feed, this.#recipeFor] = [feed, recipeFor];
+      Object.assign(this, { series, status, recipe });
     } catch (problem) {
       if (problem.status === 503 && (status?.lost || status?.unreachable)) {
         // Its recipe is among what is missing. The status says why, and what to do.

@@ -135,3 +135,11 @@ def test_the_pages_that_are_kept_for_small_frames_count_towards_their_group_s_sh
     stage.wait(waited_s)
     with pytest.raises(Problem, match="its share is"):
         stage.accept("g/second", lines)
+
+
+def test_waiting_does_not_help_if_other_files_fill_the_stores_disks():
+    stage = Stage(stores=2)
+    stage.stores |= {"total_bytes": 10**15}
+    stage.free_gb = 0.5 * Stage().accept("g/b", settings()).unwritten_bytes / 1e9
+    stage.stores_report()
+    assert refusal(stage).extra["waiting_may_help"] is False

@@ -147,7 +147,7 @@ class Admission:
             raise _refusal("compute", "No worker is running, or all are being drained.", (1, 0, "workers"))
         if (running := len(_rivals(scan, queue))) >= MAX_ACTIVE_SCANS:
             raise _refusal("scans", f"{running} scans are running already.", (running + 1, MAX_ACTIVE_SCANS, "scans"))
-        spare_bytes = self._check_room(scan, reserved)
+        spare_bytes = self._check_room(scan, reserved, sum(stored_bytes.values()))
         with self._notes.surviving("forecasting"):
             outlooks = self._all_outlooks(scan, queue)
             place = self._quick_place(scan, queue, outlooks, unix_s)
@@ -244,14 +244,14 @@ class Admission:
             short, wait_s = (sum(needed_s), allowed_s, "s"), min(sum(needed_s) - allowed_s, 30)
             raise _refusal("disk", f"{detail} {remedies(scan)}", short, wait_s, idle=needed_s[-1] <= allowed_s)
 
-    def _check_room(self, scan: Queued, reserved: Reserved) -> float:
+    def _check_room(self, scan: Queued, reserved: Reserved, held_bytes: float = math.inf) -> float:
         """In memory and on disk. Returns the bytes that would be left on the stores."""
         most_mb = max(worker.memory_bytes for worker in self._workers(scan)) / 1e6
         if (row_mb := task_bytes(scan, 1) / 1e6) > most_mb:
             detail = f"No worker has the {row_mb:.0f} MB that one row needs."
             raise _refusal("memory", detail, (row_mb, most_mb, "MB"), idle=False)
         self._check_stores_memory(scan)
-        return self._check_space(scan, reserved)
+        return self._check_space(scan, reserved, held_bytes)
 
     def _check_stores_memory(self, scan: Queued) -> None:
         blob_bytes = max(scan.volume_settings.frame_bytes, 4 * scan.volume_settings.slice_columns**2)
@@ -261,15 +261,17 @@ class Admission:
             short = needed_bytes / 1e6, least_bytes / 1e6, "MB"
             raise _refusal("memory", f"{detail}, and one has {_size(least_bytes)}.", short, idle=False)
 
-    def _check_space(self, scan: Queued, reserved: Reserved) -> float:
-        """Returns the bytes that would be left."""
+    def _check_space(self, scan: Queued, reserved: Reserved, held_bytes: float) -> float:
+        """Returns the bytes that would be left. Only the `held_bytes` of scans can come free, and not other files."""
         if (free_bytes := self._fleet.room_bytes(spare=True)) is None:
             raise _refusal("disk", "Two copies need stores on two machines, and fewer are running.", (2, 1, "machines"))
         if (needed_bytes := scan.unwritten_bytes + reserved.all_bytes) > free_bytes:
             detail = f"The stores have room for {_size(free_bytes)}, and {_size(needed_bytes)} are needed."
             short = needed_bytes / 1e9, free_bytes / 1e9, "GB"
             sizes = [store.report.total_bytes if store.report else 0 for store in self._fleet.stores.values()]
-            if all(sizes) and 2 * scan.unwritten_bytes > sum(sizes):
+            are_all_counted = len(self._fleet.tier_in_use()) == len(sizes)
+            most_bytes = min(sum(sizes) / 2, free_bytes + held_bytes if are_all_counted else math.inf)
+            if all(sizes) and scan.unwritten_bytes > most_bytes:
                 raise _refusal("disk", f"{detail} Even empty, they are too small. Add stores.", short, idle=False)
             if reserved.stalled_bytes:
                 detail += f" Of that, {_size(reserved.stalled_bytes)} are kept for stalled scans until they end."

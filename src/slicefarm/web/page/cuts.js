@@ -54,6 +54,7 @@ export class Cuts {
   #redraw = null;
   #copyOf;
   #exactFails = false;
+  #failure = "";
 
   constructor(ui, watch, contrast, slice, signal) {
     this.#ui = ui;
@@ -64,7 +65,7 @@ export class Cuts {
     this.#rows = coarseFirst(this.#lineRows);
     ui.cuts.style.setProperty("--aspect", clamp(watch.side / watch.status.rows, TALLEST, WIDEST));
     this.#cuts = [this.#addCut("x", "y"), this.#addCut("y", "x")];
-    this.#loop = new Loop(signal, LEAST_REST_MS, () => this.#gather());
+    this.#loop = new Loop(signal, LEAST_REST_MS, () => this.#gatherAndTell());
     this.#copyOf = watch.loadedVolume;
     ui.exact.checked = watch.status.archive !== "done"; // Or a glance would read the whole volume from the archive.
     ui.exact.addEventListener("change", () => this.scanChanged());
@@ -76,7 +77,7 @@ export class Cuts {
   }
 
   scanChanged() {
-    if (this.#copyOf !== this.#watch.loadedVolume) this.#volume.clear();
+    if (this.#copyOf !== this.#watch.loadedVolume) [this.#volume, this.#failure] = [new Map(), ""];
     this.#copyOf = this.#watch.loadedVolume;
     this.#draw();
     this.#loop.nudge();
@@ -144,6 +145,16 @@ export class Cuts {
   #markRow() {
     const top = `${(100 * (this.#slice.row + 0.5)) / this.#watch.status.rows}%`;
     for (const { ui } of this.#cuts) ui.rowLine.style.top = top;
+  }
+
+  async #gatherAndTell() {
+    try {
+      return await this.#gather();
+    } catch (problem) {
+      this.#failure = problem.code === "no_answer" ? "The stores do not answer." : problem.message;
+      this.#draw();
+      throw problem;
+    }
   }
 
   async #gather() {
@@ -249,7 +260,7 @@ export class Cuts {
       ui.absent.hidden = slices.length > 0;
       ui.rowLine.hidden = !slices.length;
       ui.partial.hidden = !(slices.length && isPartial);
-      setText(ui.absent, isRunning(status) ? "No data yet." : isPartial ? "No slice is final." : "On its way.");
+      setText(ui.absent, isRunning(status) ? "No data yet." : isPartial ? "No slice is final." : this.#failure || "On its way.");
       if (!slices.length) ui.canvas.width = 1;
     }
     if (!slices.length) return;

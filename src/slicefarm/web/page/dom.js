@@ -25,6 +25,14 @@ export function setPill(element, text, tone) {
   element.dataset.tone = tone;
 }
 
+/** Returns a function that gives the focus back, once a copy of the same view has replaced what `root` holds. */
+export function keepFocus(root) {
+  const { activeElement } = document;
+  const alike = () => [...root.getElementsByTagName(activeElement.tagName)];
+  const place = alike().indexOf(activeElement);
+  return () => alike()[place]?.focus({ preventScroll: true });
+}
+
 const rowsOf = new WeakMap();
 
 /** Keeps one copy of a template for each item. Rows stay in place while their keys do, and so does the focus. */

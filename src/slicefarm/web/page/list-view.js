@@ -3,8 +3,8 @@
 import { scanLink } from "./api.js";
 import { fromTemplate, setMessage, setText, syncList } from "./dom.js";
 import { Loop } from "./loop.js";
-import { count, counted, duration, moment } from "./numbers.js";
-import { showProgress } from "./progress.js";
+import { count, counted, moment } from "./numbers.js";
+import { showProgress, whyRefused } from "./progress.js";
 
 const PAGE_SCANS = 50;
 const MARGIN_SCANS = 25;
@@ -76,9 +76,8 @@ function fillScan(ui, scan) {
   setText(ui.accepted, scan.accepted_at ? moment(scan.accepted_at) : "–");
 }
 
-function fillRefusal(ui, { name, at, detail, waiting_may_help, retry_after_s }) {
-  setText(ui.name, name);
-  setText(ui.at, moment(at));
-  const advice = { true: ` Waiting may help: try again ${duration(retry_after_s ?? 0)} after that time.`, false: " Waiting will not help." };
-  setText(ui.detail, detail + (advice[waiting_may_help] ?? ""));
+function fillRefusal(ui, refusal) {
+  setText(ui.name, refusal.name);
+  setText(ui.at, moment(refusal.at));
+  setText(ui.detail, whyRefused(refusal));
 }

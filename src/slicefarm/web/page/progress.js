@@ -22,10 +22,17 @@ export function showProgress(ui, status) {
   ui.incomplete.hidden = !status.incomplete;
   setMessage(ui.archive, { asked: "archiving", done: "archived" }[status.archive] ?? "");
   const { frames: lostFrames = 0, slices: lostSlices = 0 } = status.lost ?? {};
-  showCount(ui.frames, ui.framesBar, status.saved_frames - lostFrames, status.frames);
+  // A complete re-run of an unfinished series awaits none of the frames that the series may yet get.
+  const frames = (status.state === "complete" && status.volumes != null && status.saved_frames) || status.frames;
+  showCount(ui.frames, ui.framesBar, status.saved_frames - lostFrames, frames);
   if (status.volumes == null) showCount(ui.slices, ui.slicesBar, status.final_slices - lostSlices, status.rows);
   else showCount(ui.slices, ui.slicesBar, status.final_volumes, status.volumes, " volumes");
   setText(ui.left, isRunning(status) && status.time_left_s != null ? duration(status.time_left_s) : "–");
+}
+
+export function whyRefused({ detail, waiting_may_help, retry_after_s }) {
+  const advice = { true: ` Waiting may help: try again ${duration(retry_after_s ?? 0)} after that time.`, false: " Waiting will not help." };
+  return detail + (advice[waiting_may_help] ?? "");
 }
 
 function showCount(label, bar, value, max, unit = "") {

@@ -78,9 +78,8 @@ export class Reruns {
     ui.rerunCenter.placeholder = center === "" ? "to be found" : "";
     const isMoved = ui.rerunCenter.value && ("center" in this.#slice.swept || ui.rerunCenter.valueAsNumber !== center);
     this.#suggest(ui.rerunName, this.#freeName(isMoved ? `-c${ui.rerunCenter.value}` : "-rerun"));
-    const isBereft = Boolean(status.rerun_of) && !status.saved_frames;
-    const obstacle = isBereft ? "not possible, since its frames were deleted" : status.state === "acquiring" && "once every frame is saved";
-    ui.sweepFields.disabled = ui.rerunFields.disabled = ui.rowButton.disabled = Boolean(obstacle);
+    const obstacle = this.#obstacle;
+    ui.sweepFields.disabled = ui.rerunFields.disabled = ui.rowButton.hidden = Boolean(obstacle);
     const lacking = this.#lacksFrames ? "without the missing frames" : "";
     const rows = this.#rowRange ? `rows ${this.#rowRange[0]} to ${this.#rowRange[1] - 1}` : "every row";
     const hint = status.is_sweep ? `${rows}, as on show` : lacking;
@@ -91,6 +90,15 @@ export class Reruns {
 
   get #source() {
     return this.#watch.source;
+  }
+
+  /** Why the cluster would refuse any sweep or re-run, if it would. */
+  get #obstacle() {
+    const { series, status } = this.#watch;
+    if (status.rerun_of && !status.saved_frames) return "not possible, since its frames were deleted";
+    if (status.state === "acquiring") return "once every frame is saved";
+    const reached = series && series.saved_frames + Object.values(series.missing_frames).flat().length;
+    return series && reached < status.frames && "not possible, since the series stopped before its first window was full";
   }
 
   /** A whole volume may be on show while its series has stopped short. */
@@ -186,8 +194,14 @@ export class Reruns {
     const center = this.#edited.has(rerunCenter) && rerunCenter.value ? rerunCenter.valueAsNumber : this.#slice.swept.center;
     const changes = { ...this.#slice.swept, center, row_range: this.#rowRange };
     const bin = this.#changedSettings().bin ?? this.#watch.recipe.settings.bin;
-    const address = `?row=${Math.floor(this.#detectorRow / bin) - Math.floor((changes.row_range?.[0] ?? 0) / bin)}`;
-    if (this.#watch.series?.is_sweep) Object.assign(changes, await this.#windowsBeforeSweep());
+    const row = Math.floor(this.#detectorRow / bin) - Math.floor((changes.row_range?.[0] ?? 0) / bin);
+    let volume = this.#watch.chosen;
+    if (this.#watch.series?.is_sweep) {
+      Object.assign(changes, await this.#windowsBeforeSweep());
+      const { first_projection, stride } = await this.#watch.windows();
+      volume = Math.floor((first_projection - changes.first_projection) / stride);
+    }
+    const address = `?row=${row}${volume === null ? "" : `&volume=${volume}`}`;
     return { name: this.#edited.has(rerunName) ? name : () => rerunName.value, changes, address };
   }
 

@@ -3,7 +3,7 @@
 import { scanLink } from "./api.js";
 import { Contrast } from "./contrast.js";
 import { Cuts } from "./cuts.js";
-import { fromTemplate, setText, showFacts, showNotes, showNotice } from "./dom.js";
+import { fromTemplate, keepFocus, setText, showFacts, showNotes, showNotice } from "./dom.js";
 import { column, count, counted, moment, runs, significant, wholeNumber } from "./numbers.js";
 import { showProgress } from "./progress.js";
 import { showReport } from "./report.js";
@@ -14,30 +14,40 @@ import { SlicePanel } from "./slice-panel.js";
 import { TimeSlider } from "./time-slider.js";
 import { Watch } from "./watch.js";
 
-const GONE = { 403: "This scan belongs to another group", 404: "No such scan", 410: "This scan was deleted", no_volume: "This series has no volume" };
+const GONE = {
+  403: "This scan belongs to another group",
+  404: "No such scan",
+  410: "This scan was deleted",
+  refused: "This scan was refused",
+  no_volume: "This series has no volume",
+};
 
 export function showScan(context, { scan, volume }) {
   const { api, main, signal, query } = context;
   const watch = new Watch(api, scan, signal, wholeNumber(volume ?? query.get("volume")));
   let panels = new AbortController();
   let built = null;
-  let goneCode = null;
+  let whyGone = null;
   let side = null;
   document.title = `${scan} · slicefarm`;
   main.replaceChildren();
   watch.addEventListener("change", () => {
-    goneCode = null;
+    whyGone = null;
     if (!built || watch.side !== side) {
       panels.abort(); // A half acquisition's slices widen once its centre is found.
+      const refocus = keepFocus(main);
       [panels, side] = [new AbortController(), watch.side];
       built = build(watch, { ...context, signal: AbortSignal.any([signal, panels.signal]) }, built);
+      built.redraw();
+      refocus();
+    } else {
+      built.redraw();
     }
-    built.redraw();
   });
   watch.addEventListener("gone", ({ detail: problem }) => {
-    if (problem.code === goneCode) return;
+    if (problem.message === whyGone) return;
     panels.abort();
-    [built, goneCode] = [null, problem.code];
+    [built, whyGone] = [null, problem.message];
     showNotice(main, GONE[problem.status ?? problem.code] ?? "This scan cannot be shown", problem.message);
   });
 }
@@ -76,15 +86,17 @@ function build(watch, context, earlier) {
   });
 
   function redraw() {
-    const [status, { recipe, loadedVolume: volume }] = [watch.series ?? watch.status, watch];
+    const status = watch.series ?? watch.status;
+    const volume = status.is_sweep && status.volumes === 1 ? null : watch.loadedVolume; // Its 0 is another in the series that was swept.
     showProgress(ui, status);
     ui.cancel.hidden = ["complete", "cancelled", "failed"].includes(status.state);
     const warnings = status.warnings.filter((warning) => !watch.report.findings.some(({ detail }) => detail === warning));
-    const ofVolume = watch.status.warnings.filter((warning) => !status.warnings.includes(warning)).map((warning) => `Volume ${volume}: ${warning}`);
+    const label = volume === null ? "" : `Volume ${volume}: `;
+    const ofVolume = watch.status.warnings.filter((warning) => !status.warnings.includes(warning)).map((warning) => label + warning);
     const notes = [!ui.cancel.hidden && failure, stateNote(status), ...warnings, ...ofVolume].filter(Boolean);
     showNotes(ui.notes, notes.map((note) => [note, "warn"]));
     showReport(ui, watch.report);
-    showFacts(ui.facts, facts(status, recipe, volume));
+    showFacts(ui.facts, facts(status, watch.recipe, volume));
     for (const panel of panels) panel.scanChanged();
   }
   return { redraw, slice, contrast };
@@ -96,7 +108,9 @@ function stateNote(status) {
     .map(([kind, indexes]) => `${counted(indexes.length, kind.slice(0, -1))} (${runs(indexes)})`)
     .join("; ");
   const list = missing && ` Missing: ${missing}.`;
+  const isPart = status.volumes != null && status.rerun_of && !status.is_sweep && status.saved_frames > 0 && status.saved_frames < status.frames;
   return {
+    complete: isPart && `${status.rerun_of} had only ${counted(status.saved_frames, "frame")} when this re-run was made. Later ones add no volume here.`,
     stalled: `Frames have stopped coming. The next one resumes the scan, or you can re-run it without them.${list}`,
     failed: "This scan cannot be finished. Its frames and final slices are kept, and it can be re-run.",
     cancelled: `This scan was cancelled. Slices that were final stay readable.${list}`,

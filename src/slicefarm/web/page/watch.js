@@ -6,8 +6,8 @@
 
 import { PICTURE_ANSWER_MS, scanPath } from "./api.js";
 import { Loop } from "./loop.js";
-import { counted } from "./numbers.js";
-import { isRunning } from "./progress.js";
+import { counted, moment } from "./numbers.js";
+import { isRunning, whyRefused } from "./progress.js";
 
 const RUNNING_REFRESH_MS = 500;
 const RESTING_REFRESH_MS = 3000;
@@ -239,11 +239,20 @@ export class Watch extends EventTarget {
         return RESTING_REFRESH_MS;
       }
       if (![403, 404, 410, 422, 500].includes(problem.status)) throw problem;
-      this.dispatchEvent(new CustomEvent("gone", { detail: problem }));
+      const refusal = problem.status === 404 && (await this.#refusal());
+      this.dispatchEvent(new CustomEvent("gone", { detail: refusal || problem }));
       return problem.status === 404 ? UNKNOWN_REFRESH_MS : Infinity; // A link may be opened before its scan starts.
     }
     this.dispatchEvent(new Event("change"));
     return isRunning(this.series ?? this.status) ? RUNNING_REFRESH_MS : RESTING_REFRESH_MS;
+  }
+
+  /** A scan that was refused does not exist, but its group's list tells of it. */
+  async #refusal() {
+    const [group, match] = this.scan.split("/");
+    const { refusals } = await this.#api.ask(`${scanPath(group)}?${new URLSearchParams({ match, limit: 1 })}`, this.#signal);
+    const refusal = refusals.find(({ name }) => name === this.scan);
+    return refusal && { code: "refused", message: `${moment(refusal.at)}: ${whyRefused(refusal)}` };
   }
 
   async #follow(feed, volume) {

@@ -21,7 +21,8 @@ class Told(Contents):
     def __init__(self, values, ids, rotation=None):
         super().__init__("scan")
         self.angles = lambda: None if values is None else AngleList(np.array(values, float), "deg", "theta")
-        self.frame_ids = lambda: ids
+        self.frames = lambda kind: []
+        self.frame_ids = lambda camera: ids
         self.rotation = lambda: rotation
 
 

@@ -77,7 +77,7 @@ def test_frames_behind_links_are_found_beside_the_file_or_named(h5, tmp_path, ta
 @pytest.mark.parametrize(
     ("changes", "words"),
     [
-        ({"image_key": KEYS * 2}, r"image_key\[0\] is 4"),
+        ({"image_key": KEYS * 3}, r"image_key\[0\] is 6"),
         ({"image_key": KEYS + 0.5}, r"image_key\[0\] is 2.5"),
         ({"image_key": KEYS[:-1]}, "labels 15 frames, but .* has 16"),
         ({"image_key": None}, "has no flats"),

@@ -17,8 +17,9 @@ from slicefarm.model.places import even_angles
 from slicefarm.model.selection import runs
 from slicefarm.sources.files.angle_steps import LARGEST_DEG, Degrees, Indexes, are_usable, is_even, while_moving
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Rotation
+from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Frames, Rotation
 from slicefarm.sources.files.coverage import covers_all_frames, of_projections, open_coverage
+from slicefarm.sources.files.facts import have_gaps, ids_of
 from slicefarm.sources.files.fills import unlikely_fills
 from slicefarm.sources.files.further_axes import WAYS, WHOLE, Part
 from slicefarm.sources.files.names import may_restart_at
@@ -34,7 +35,7 @@ class Angles:
     """Of the `written` ones among the stored projections. A list that the user has `given` replaces the file's.
 
     `is_projection` is false for those of the file's projections that the user calls flats or darks.
-    `references` counts the scan's flats and darks.
+    `references` counts the scan's flats and darks, of which the user may have `borrowed` some from elsewhere.
     """
 
     def __init__(
@@ -46,12 +47,12 @@ class Angles:
         choices: Choices,
         references: Callable[[], int] = lambda: 0,
         part: Part = WHOLE,
+        borrowed: Frames = (),
     ) -> None:
         self._contents, self._given, self._choices, self._written = contents, given, choices, written
         self._is_projection, self._stored = is_projection, int(is_projection.sum())
         self._references, self._part = references, part
-        read_ids = contents.ids_for_a_range if choices.angle_range else contents.frame_ids
-        ids = None if choices.sinograms else read_ids()  # The names of sinograms count rows.
+        ids = None if choices.sinograms else ids_of(contents, borrowed, bool(choices.angle_range))  # They count rows.
         self._all_ids, self._ids = ids, ids and ids.keeping(is_projection)
         self._fields = contents.name_fields() if is_projection.all() and not choices.sinograms else []
 
@@ -295,7 +296,8 @@ class Angles:
                 places, note = np.arange(stored), f"The frame numbers have gaps, but {name} is used as it is."
             return Reading(values[self._written], places[self._written], int(places[-1]) + 1).noting(note)
         places = self._certain_places(ids, len(values))
-        count, ends_early = int(places[-1]) + 1, bool(ids and ids.from_camera and not self._given)
+        count, is_in_the_file = int(places[-1]) + 1, not self._given and not self._contents.lists
+        ends_early = bool(ids and ids.from_camera and (ids.others or have_gaps(ids)) and is_in_the_file)
         if count > len(values) or (count < len(values) and not (ends_early or self._choices.stopped_early)):
             if (bad := np.flatnonzero(~np.isfinite(values))).size:
                 raise invalid(f"Angle {bad[0] + 1} of {len(values)} in {name} is {values[bad[0]]:g}. {_ADVICE}")
@@ -305,7 +307,7 @@ class Angles:
                 if count > len(values)
                 else "the last are missing, give --stopped-early"
             )
-            if count < len(values) and ids and (first := ids.projections[0]) > 1:
+            if count < len(values) and ids and not ids.from_camera and (first := ids.projections[0]) > 1:
                 cause = (
                     f"the first are missing, as their numbers begin at {first}, take their angles off the list. "
                     f"Only if {cause}"

@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path, PurePath
 from typing import Any
 
@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from slicefarm.model.blanks import skipping_blanks
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.flips import FLIPPED_BACK, SIDES
 from slicefarm.model.metadata import ScanMetadata, joined
 from slicefarm.model.processing import COUNTING, given, merged, require_within
 from slicefarm.model.recipe import without_center_doubts
@@ -32,8 +31,9 @@ from slicefarm.sources.dxchange import Recorded
 from slicefarm.sources.files.angle_steps import Indexes
 from slicefarm.sources.files.angles import Angles
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.contents import AngleList, Contents, Flips, Frame, Frames, Stack, listed
+from slicefarm.sources.files.contents import AngleList, Contents, Frame, Frames, Stack, listed
 from slicefarm.sources.files.evidence import begins_with_a_usual_step, supported
+from slicefarm.sources.files.facts import Corrections
 from slicefarm.sources.files.file_scan import FileScan, Level
 from slicefarm.sources.files.further_axes import WHOLE, Part
 from slicefarm.sources.files.hdf5_frames import read_together
@@ -50,7 +50,7 @@ from slicefarm.sources.files.series import (
     recorded_steps,
     with_recorded_windows,
 )
-from slicefarm.sources.files.views import on_other_darks, viewed
+from slicefarm.sources.files.views import as_unsigned, on_other_darks
 
 ZEROS_LAST = "The darks come last and hold nothing but zeros, so the dark level is taken as zero."
 SOURCE_FILE = "source_file"
@@ -74,6 +74,7 @@ def assemble(
     choices = with_recorded_windows(choices, own.series or {})
     if (spare := _spare(contents, stored, choices)) and _is_picked(len(stored) - spare - 1, len(stored), choices):
         stored, spare = stored[:-spare], 0  # No projection follows the closing flats or darks.
+    from_elsewhere = list(itertools.chain(*borrowed.values()))
     picked = _picked(choices, len(stored), contents.notes)
     borrowed = {**borrowed, **{kind: [stored[index] for index in indexes] for kind, indexes in picked.items()}}
     is_projection = ~np.isin(np.arange(len(stored)), list(itertools.chain(*picked.values())))
@@ -87,7 +88,10 @@ def assemble(
     def references() -> int:
         return sum(len(_own_or_given(kind, contents, choices, borrowed)) for kind in _REFERENCES)
 
-    pairing = Angles(contents, angles, np.array(written), is_projection, choices, references, part)
+    def angles_of(some: list[int]) -> Angles:
+        return Angles(contents, angles, np.array(some), is_projection, choices, references, part, from_elsewhere)
+
+    pairing = angles_of(written)
     readings = pairing.readings()
     pixel_size_um = _pixel_size_um(contents, own.pixel_size_um, choices.pixel_size_um)
     is_picking = not choices.window and bool(choices.pick_projections or choices.turn is not None)
@@ -102,17 +106,23 @@ def assemble(
         recipe["closing_flats"] = _closing(choices.closing_flats, len(found["flats"]), kept["flats"])
     frames["projections"] = [frame for index in written if (frame := stored[index])]
     _require_alike(first := next(filter(None, stored)).stack, frames)
-    flips, unsigned = _flips(contents, choices), are_unsigned(frames, contents.notes)
-    frames = {kind: viewed(some, flips, unsigned) for kind, some in frames.items()}
+    corrections = Corrections(frames, choices.as_stored, contents.notes)
+    unsigned = are_unsigned(frames, contents.notes)
+
+    def viewed(some: Iterable[Frame]) -> list[Frame]:
+        return corrections.alike(as_unsigned(some) if unsigned else some)
+
+    frames = {kind: viewed(some) for kind, some in frames.items()}
     flat_value = None if frames["flats"] else _flat_value(contents, choices)
     if not recorded and not recipe.keys() & {"skip_darks", "keep_bad_frames"}:
         _look_for_unwritten_darks(frames, contents.notes)
     if not frames["darks"] and "darks" not in choices.reused:
-        frames["darks"] = _dark_level(contents, first.frame_shape)
-    if darks_of_flats:
-        _require_alike(first, {"darks": darks_of_flats, "projections": []})
-        frames["flats"] = on_other_darks(frames["flats"], viewed(darks_of_flats, flips, unsigned), frames["darks"])
-        contents.notes.append("The flats had darks of their own, so they are moved to the projections' dark level.")
+        frames["darks"] = _dark_level(contents, corrections, first.frame_shape)
+    _require_alike(first, {"darks": darks_of_flats, "projections": []})
+    if unsuited := _pair_darks(frames, corrections, viewed(darks_of_flats), contents.notes):
+        recipe["skip_darks"] = tuple(sorted({*unsuited, *recipe.get("skip_darks", ())}))
+    dtype = pixel_type(frames, contents.notes)
+    frames["darks"] = corrections.masked(frames["darks"], dtype)
 
     own_notes = own.notes if choices.center is None else without_center_doubts(own.notes)
     settings = ScanSettings(
@@ -123,7 +133,7 @@ def assemble(
         flats=len(frames["flats"]),
         flat_value=flat_value,
         darks=len(frames["darks"]),
-        dtype=pixel_type(frames, contents.notes),
+        dtype=dtype,
         saturation_value=own.saturation_value,
         pixel_size_um=pixel_size_um,
     )
@@ -141,7 +151,7 @@ def assemble(
     if len(written) < len(present) and len({frame.stack.frame_shape for frame in stored if frame}) == 1:
         # Frames of zeros keep their numbers, as in a stream, unless the file has no angles for them.
         with contextlib.suppress(Problem):
-            others = Angles(contents, angles, np.array(present), is_projection, choices, references, part).readings()
+            others = angles_of(present).readings()
             reading = next((one for one in others if np.array_equal(one.degrees[~blank], reading.degrees)), reading)
     as_taken = pairing.as_taken(reading)  # Re-runs and closing flats go by that order.
     series: dict[str, Any] = {}
@@ -162,7 +172,7 @@ def assemble(
     blanks = [settings.position("flats", k) for k, flat in enumerate(frames["flats"]) if flat.is_blank()]
     is_blank = np.zeros(len(as_taken), bool)
     if len(reading.places) == len(present):
-        frames["projections"] = viewed(list(filter(None, stored)), flips, unsigned)
+        frames["projections"] = viewed(filter(None, stored))
         is_blank = blank[as_taken]
     frames["projections"] = [frames["projections"][index] for index in as_taken]
     settings = replace(
@@ -293,16 +303,6 @@ def _picked(choices: Choices, count: int, notes: list[str]) -> dict[FrameKind, l
     return picked
 
 
-def _flips(contents: Contents, choices: Choices) -> Flips:
-    flips = Flips() if choices.as_stored else contents.flips()
-    if sides := list(itertools.compress(SIDES, flips)):
-        contents.notes.append(
-            f"The detector is flipped {' and '.join(sides)}, {FLIPPED_BACK}. Rows and the centre are "
-            "counted after that."
-        )
-    return flips
-
-
 def _without_blanks(stored: Frames) -> list[int]:
     """A projection of zeros is a place that was set aside and never filled. If all are so, there was no beam.
 
@@ -386,13 +386,25 @@ def _flat_value(contents: Contents, choices: Choices) -> float:
     return level
 
 
-def _dark_level(contents: Contents, shape: tuple[int, int]) -> list[Frame]:
-    if not (level := contents.level("darks")):
-        if not contents.recorded():
-            contents.notes.append("There are no darks, so the dark level is taken as zero.")
-        return []
-    contents.notes.append(f"There are no darks, so the file's dark_field_value of {level:g} stands in for them.")
-    return [Frame(Level(level, shape), 0)]
+def _dark_level(contents: Contents, corrections: Corrections, shape: tuple[int, int]) -> list[Frame]:
+    level, name = corrections.dark_level() or (value := contents.level("darks") or 0, f"dark_field_value of {value:g}")
+    if level:
+        contents.notes.append(f"There are no darks, so the file's {name} stands in for them.")
+    elif not contents.recorded():
+        contents.notes.append("There are no darks, so the dark level is taken as zero.")
+    return [Frame(Level(level, shape), 0)] if level or corrections.has_a_mask else []
+
+
+def _pair_darks(
+    frames: dict[FrameKind, list[Frame]], corrections: Corrections, of_flats: list[Frame], notes: list[str]
+) -> list[int]:
+    """Gives the flats their own darks, if they have any. Returns those that do not suit the projections."""
+    darks, (others, found) = frames["darks"], corrections.darks_by_exposure(bool(of_flats))
+    if frames["flats"] and (of_flats := of_flats or [darks[index] for index in found]):
+        own = [dark for index, dark in enumerate(darks) if index not in others]
+        frames["flats"] = on_other_darks(frames["flats"], of_flats, own)
+        notes.append("The flats had darks of their own, so they are moved to the projections' dark level.")
+    return others
 
 
 def _source(contents: Contents) -> ScanMetadata:

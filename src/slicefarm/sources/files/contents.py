@@ -44,6 +44,43 @@ class Stack(Protocol):
     def read(self, index: int, rows: range, /) -> Pixels: ...
 
 
+class Flips(NamedTuple):
+    """Which sides of a frame are stored in reverse."""
+
+    rows: bool = False
+    columns: bool = False
+
+    def of(self, image: NDArray[Any]) -> NDArray[Any]:
+        return image[:: -1 if self.rows else 1, :: -1 if self.columns else 1]
+
+
+class Scaling(NamedTuple):
+    """A true value is (stored + offset) x factor."""
+
+    offset: float
+    factor: float
+    name: str
+
+
+class Facts(NamedTuple):
+    """What a file records about a frame, with None where it is silent. Readers fill these in, and `facts` uses them."""
+
+    id: int | None = None
+    """The camera's count of the frames that it took."""
+    all_ids: tuple[int, ...] = ()
+    """Those of every frame in the same file."""
+    ids_name: str = ""
+    exposure_s: float | None = None
+    mask: NDArray[np.bool_] | None = None
+    """True for a bad pixel, in the order in which they are stored."""
+    scaling: Scaling | None = None
+    flips: Flips | None = None
+    unused: tuple[str, ...] = ()
+    """A note for each record that cannot be used."""
+    refusal: str = ""
+    """Why the frame is of no use, unless the user wants it as it is stored."""
+
+
 class Frame(NamedTuple):
     stack: Stack
     number: int
@@ -51,6 +88,7 @@ class Frame(NamedTuple):
     """Its size in the file, if it is compressed on its own."""
     has_counts: bool = False
     """It has been seen to hold more than zeros."""
+    facts: Facts = Facts()
 
     def read(self, rows: range | None = None) -> Pixels:
         return self.stack.read(self.number, range(self.stack.frame_shape[0]) if rows is None else rows)
@@ -74,13 +112,6 @@ def reach(frames: Frames) -> int:
         return not frame or frame.is_blank()
 
     return bisect.bisect(frames, False, key=is_ahead) if frames and is_ahead(frames[-1]) else len(frames)
-
-
-class Flips(NamedTuple):
-    """Which sides of a frame are stored in reverse."""
-
-    rows: bool = False
-    columns: bool = False
 
 
 @dataclass(frozen=True)
@@ -200,22 +231,20 @@ class Contents:
         """Whether those that it seems to have may be flats or darks, beside which nothing has been written yet."""
         return False
 
-    def frame_ids(self) -> FrameIds | None:
-        return None
+    def references(self) -> Frames:
+        """Flats and darks whose ids may lie among the projections', if the projections' own file does not list them."""
+        return ()
 
-    def ids_for_a_range(self) -> FrameIds | None:
+    def frame_ids(self, camera: FrameIds | None) -> FrameIds | None:
+        """The `camera`'s own ids go before anything else that numbers the projections."""
+        return camera
+
+    def ids_for_a_range(self, camera: FrameIds | None) -> FrameIds | None:
         """Even angles need every place, whereas a list with an angle for each frame needs none."""
-        return self.frame_ids()
+        return self.frame_ids(camera)
 
     def name_fields(self) -> list[NameField]:
         return []
-
-    def flips(self) -> Flips:
-        return Flips()
-
-    def records_flips(self) -> bool:
-        """Whether it says what they are, even if that is none."""
-        return False
 
     def refuse_motion(self, pixel_um: float | None, chosen: Indexes | None = None) -> None:
         """If the file says that the sample moved, and did not only turn, during the `chosen` projections or all."""

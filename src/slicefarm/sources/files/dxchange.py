@@ -14,11 +14,10 @@ from slicefarm.model.scan import MAX_ANGLES, FrameKind
 from slicefarm.sources.dxchange import FLAT_VALUE, FRAMES, RECORDED, THETA, Recorded
 from slicefarm.sources.files import hdf5, hdf5_ends, hdf5_lists
 from slicefarm.sources.files.angle_steps import Indexes
-from slicefarm.sources.files.contents import AS_STORED, AngleList, Contents, FrameIds, Frames, Rotation
-from slicefarm.sources.files.further_axes import WHOLE
-from slicefarm.sources.files.hdf5_frames import count_frames, frames_of, without_spare_places
+from slicefarm.sources.files.contents import AS_STORED, AngleList, Contents, Frames, Rotation, listed
+from slicefarm.sources.files.facts import camera_ids, have_gaps, without_room_for_lost
+from slicefarm.sources.files.hdf5_frames import frames_at, without_spare_places
 from slicefarm.sources.files.hdf5_metadata import DXCHANGE, read_jitters, read_metadata
-from slicefarm.sources.files.places import places_of
 
 _ROTATION = "/process/acquisition/rotation"
 _LEVELS = {  # Here and for the rotation, APS has shortened the names over the years.
@@ -26,8 +25,8 @@ _LEVELS = {  # Here and for the rotation, APS has shortened the names over the y
     "darks": ("/process/acquisition/dark_fields/dark_field_value", "/process/acquisition/dark_fields/value"),
 }
 _SCAN_TYPE = "/process/acquisition/scan_type"
-_IDS = "/defaults/NDArrayUniqueId"
-_DESTINATIONS = ("/defaults/HDF5FrameLocation", "/defaults/SaveDest")
+_WHEN = "_pre", "", "_post"
+"""As in `data_white_pre`, for flats from before the projections."""
 _PIXEL_SIZES = (  # The detector's plain pixel_size is the camera's, before the optics.
     "/measurement/instrument/detection_system/objective/resolution",
     "/measurement/instrument/objective/resolution",
@@ -54,23 +53,24 @@ class Dxchange(Contents):
         self._file, self._files = file, files
 
     def frames(self, kind: FrameKind) -> Frames:
-        dataset = hdf5.find(self._file, FRAMES[kind])
-        if dataset is None or (kind != "projections" and dataset.size == 1 and not np.any(dataset)):
-            return []
-        if kind != "projections":
-            return without_spare_places(dataset, self._files)
-        frames = frames_of(dataset, self._files)
-        if (ids := self._ids) and _have_gaps(ids):
-            came, spare = frames[: len(ids.projections)], frames[len(ids.projections) :]
-            if all(frame is None or frame.is_blank() for frame in spare):  # The stack was sized for the plan.
-                return came
-        return frames
+        if kind == "projections":
+            return self._projections
+        found = ((name, hdf5.find(self._file, name)) for name in (FRAMES[kind] + when for when in _WHEN))
+        names = [name for name, dataset in found if dataset is not None and (dataset.size != 1 or np.any(dataset))]
+        if len(names) > 1:
+            self.notes.append(f"The {kind} are in {len(names)} series, and all are averaged: {listed(names)}.")
+        return [frame for name in names for frame in without_spare_places(self._file, name, self._files)]
+
+    @functools.cached_property
+    def _projections(self) -> Frames:
+        is_there = hdf5.find(self._file, FRAMES["projections"]) is not None
+        return without_room_for_lost(frames_at(self._file, FRAMES["projections"], self._files)) if is_there else []
 
     def projection_names(self) -> list[PurePath]:
         return [PurePath(FRAMES["projections"])]
 
     def spare_places(self) -> int:
-        if (ids := self._ids) and _have_gaps(ids):  # They say where the stack ends.
+        if have_gaps(camera_ids(self._projections, (), (), [])):  # They say where the stack ends.
             return 0
         return hdf5_ends.spare_places(hdf5.require(self._file, FRAMES["projections"]))
 
@@ -96,43 +96,6 @@ class Dxchange(Contents):
         times = {"none": 0, "start": 1, "end": 1, "both": 2}.get(mode.lower())
         number = self._number(f"{group}/number", f"{group}/num_{word}_fields")
         return None if times is None or number is None or not 0 <= number <= MAX_ANGLES else times * int(number)
-
-    def frame_ids(self) -> FrameIds | None:
-        if (ids := self._ids) is None:
-            return None
-        frames = self.frames("projections")
-        if len(ids.projections) == len(frames) and (np.diff(ids.projections) > 0).all():
-            return ids
-        if _have_gaps(ids) and all(frames[: len(ids.projections) + 1]) and len(ids.projections) < len(frames):
-            return FrameIds((), (), doubt=f"{_IDS} shows lost frames, but ends before the projections do.")
-        self.notes.append(f"{_IDS} does not match the projections, so lost frames cannot be told from it.")
-        return None
-
-    @functools.cached_property
-    def _ids(self) -> FrameIds | None:
-        """Of the chosen part of the stack."""
-        if (data := hdf5.find(self._file, FRAMES["projections"])) is None or (ids := self._all_ids(data)) is None:
-            return None
-        part = self._files.selection.part(count_frames(data, self._files)) if data.ndim > 3 else WHOLE
-        if not part.numbers or len(ids.projections) != part.total:
-            return ids
-        own = part.of(np.array(ids.projections)).tolist()
-        return FrameIds(own, [*ids.others, *sorted({*ids.projections} - {*own})], True)
-
-    def _all_ids(self, data: h5py.Dataset) -> FrameIds | None:
-        if not isinstance(dataset := hdf5.get(self._file, _IDS), h5py.Dataset) or dataset.dtype.kind not in "uif":
-            return None
-        with np.errstate(invalid="ignore"):
-            ids = hdf5_lists.values(dataset, data).astype(np.int64)
-        for name in _DESTINATIONS:
-            if isinstance(destinations := hdf5.get(self._file, name), h5py.Dataset) and destinations.size == len(ids):
-                is_projection = np.array(
-                    [hdf5.text(to) == FRAMES["projections"] for to in hdf5_lists.values(destinations, data)], bool
-                )
-                return FrameIds(ids[is_projection].tolist(), ids[~is_projection].tolist(), True)
-        if len(came := np.trim_zeros(ids, "b")) > 1 and _have_gaps(own := FrameIds(came.tolist(), [], True)):
-            return own
-        return None if (np.diff(ids) == 1).all() else FrameIds(ids.tolist(), [], True)
 
     def refuse_motion(self, pixel_um: float | None, chosen: Indexes | None = None) -> None:
         if hdf5.text(hdf5.get(self._file, _SCAN_TYPE)).lower() == "helical":
@@ -164,11 +127,3 @@ class Dxchange(Contents):
     def recorded(self) -> Recorded | None:
         json = hdf5.text(hdf5.get(self._file, RECORDED))
         return msgspec.json.decode(json, type=Recorded) if json else None
-
-
-def _have_gaps(ids: FrameIds) -> bool:
-    """Whether they rise, and frames were lost between the projections."""
-    if len(ids.projections) < 2 or np.diff(ids.projections).min() < 1:
-        return False
-    places = places_of(ids, len(ids.projections), None)
-    return places is None or bool(places[-1] >= len(places))

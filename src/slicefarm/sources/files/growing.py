@@ -25,6 +25,7 @@ from slicefarm.sources.files.awaited import Awaited
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.comparison import Slot, digest_of_pixels
 from slicefarm.sources.files.contents import Frame, Frames, reach, reading
+from slicefarm.sources.files.facts import ids_of
 from slicefarm.sources.files.file_scan import FileScan
 from slicefarm.sources.files.further_axes import Selection
 from slicefarm.sources.files.hdf5_frames import DatasetStack
@@ -73,7 +74,7 @@ class Look:
     def before_a_gap(self) -> int:
         """How many projections there are before the first one that their ids or names show to be missing."""
         count = len(self.frames("projections"))
-        places = places_of(self.contents.frame_ids(), count, None)
+        places = places_of(ids_of(self.contents, ()), count, None)
         return 0 if places is None else int((places == np.arange(count)).sum())
 
 
@@ -174,7 +175,7 @@ class GrowingScan:
         return any(is_marked_open(Path(name)) for name in self._reached)
 
     def _planned_projections(self, look: Look) -> int | None:
-        there, given = reach(look.frames("projections")), look.opening.angles(self.choices)
+        there, given = reach(look.frames("projections")), look.opening.angles(look.contents, self.choices)
         said = self.planned.get("projections") or planned_projections(look.contents, given, there, self.choices)
         self._count = said or (self._count if self._count and there <= self._count else None)
         return self._count
@@ -259,17 +260,19 @@ class GrowingScan:
             return None
         if choices.window or choices.sinograms or choices.darks_of_flats or look.contents.may_lack_projections():
             return None
+        if "darks" in self._kinds and len({dark.facts.exposure_s for dark in look.frames("darks") if dark}) > 1:
+            return None  # The flats may have darks of their own, as with --darks-of-flats.
 
         def awaited(kind: FrameKind, number: int) -> Frames:
             stand_in = next((frame for frame in look.frames(kind) if frame and not frame.is_blank()), first)
             stack = self._awaited[kind] = Awaited(kind, stand_in)
-            return [Frame(stack, index) for index in range(number)]
+            return [Frame(stack, index, facts=stand_in.facts) for index in range(number)]
 
         numbers: dict[FrameKind, int] = {
             kind: self._planned(look, kind) for kind in self._kinds if kind != "projections"
         }
         references = {kind: awaited(kind, number) for kind, number in numbers.items() if number}
-        angles, part = look.opening.angles(choices), self._selection.part(len(stored))
+        angles, part = look.opening.angles(look.contents, choices), self._selection.part(len(stored))
         return assemble(look.contents, awaited("projections", count), choices, angles, references, [], part)
 
     def whole_frames(self, scan: FileScan, wanted: Collection[Slot]) -> Generator[tuple[Slot, Pixels], None, None]:
@@ -302,7 +305,11 @@ class GrowingScan:
             if kind != "projections" or number >= count:
                 return None
             parse_ahead((path := Path(path_of(number))).relative_to(self.path))
-            return self._tiffs.frames(path)[0]
+            frame, first = (self._tiffs.frames(one)[0] for one in (path, Path(path_of(0))))
+            if frame and first and first.facts.id is not None and frame.facts.id != first.facts.id + number:
+                self._counting = None  # A look tells whether a frame was lost.
+                return None
+            return frame
 
         return whole
 

@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path, PurePosixPath
-from typing import Literal, TypeGuard
+from typing import Any, Literal, TypeGuard
 
 import h5py
 import hdf5plugin  # noqa: F401  (Importing it registers its filters.)
@@ -29,6 +29,7 @@ MAX_LIST = 1 << 22
 _MAX_LINKS = 16
 _LEAST_SPREAD = 0.02
 _UNITS_PER_KEV = {"ev": 1000, "kev": 1}
+_SECONDS = {"": 1, "s": 1, "sec": 1, "second": 1, "seconds": 1, "ms": 1e-3, "us": 1e-6, "µs": 1e-6, "ns": 1e-9}
 
 
 class Hdf5Files(contextlib.ExitStack):
@@ -42,6 +43,8 @@ class Hdf5Files(contextlib.ExitStack):
         self.writer = writer
         self.selection = selection or Selection()
         self.opened: dict[Path, h5py.File] = {}
+        self.remembered: dict[object, Any] = {}
+        """What has been read, since thousands of datasets or of mappings may share it."""
         self.unpackers = self.enter_context(ThreadPoolExecutor(READERS))
         # Two, since threads straddle the end of a slab.
         self._slabs = functools.lru_cache(2)(lambda read, frames, rows: read(frames, rows))
@@ -104,6 +107,8 @@ def find(group: h5py.Group, name: str) -> h5py.Dataset | None:
     if (dataset := get(group, name)) is None:
         refuse_broken_link(group, name)
         return None
+    if is_log(dataset):
+        return find(dataset, "value")
     if not is_numbers(dataset):
         raise invalid(f"{dataset.name} in {group.file.filename} is not an array of numbers.")
     layout = dataset.id.get_create_plist()
@@ -212,6 +217,15 @@ def number(group: h5py.Group, name: str) -> float | None:
     return float(distinct[0]) if len(distinct) == 1 and np.isfinite(distinct[0]) else None
 
 
+def is_set(group: h5py.Group, name: str) -> bool:
+    return bool(number(group, name)) or text(get(group, name)).lower() == "true"
+
+
+def is_log(node: h5py.HLObject | None) -> TypeGuard[h5py.Group]:
+    """An NXlog stands for one field, whose `value` changes with `time`."""
+    return isinstance(node, h5py.Group) and "value" in node and "time" in node
+
+
 def pixel_size_um(
     group: h5py.Group, names: tuple[str, ...], notes: list[str], magnified: Mapping[str, float]
 ) -> float | None:
@@ -249,6 +263,11 @@ def _first(group: h5py.Group, names: tuple[str, ...]) -> tuple[float, str]:
 
 def units(dataset: h5py.Dataset) -> str:
     return text(dataset.attrs.get("units", dataset.attrs.get("unit")))
+
+
+def in_seconds(dataset: h5py.Dataset) -> float:
+    """Its unit, or NaN if that is no time."""
+    return _SECONDS.get(units(dataset).lower(), np.nan)
 
 
 def is_numbers(node: h5py.HLObject | None) -> TypeGuard[h5py.Dataset]:

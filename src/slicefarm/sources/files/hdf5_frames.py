@@ -6,6 +6,7 @@ is gone. So both are looked for here before any frame is read.
 
 import contextlib
 import math
+import posixpath
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -17,6 +18,7 @@ from slicefarm.sources.files import hdf5
 from slicefarm.sources.files.contents import MAX_STORED_FRAMES, Frame, Frames, reading
 from slicefarm.sources.files.hdf5_axes import Axes, axes_of, time_steps_of
 from slicefarm.sources.files.hdf5_ends import missing_end, spare_places
+from slicefarm.sources.files.hdf5_facts import with_facts
 from slicefarm.sources.files.hdf5_gzip import GzipChunks
 from slicefarm.sources.files.hdf5_virtual import MAX_NESTING, Taken, resolve
 from slicefarm.sources.source import Pixels
@@ -130,7 +132,16 @@ def read_together(frames: Sequence[Frame], rows: range) -> Pixels | None:
 
 def count_frames(dataset: h5py.Dataset, files: hdf5.Hdf5Files) -> int:
     is_joined = time_steps_of(dataset, files.selection)
-    return len(frames_of(dataset, files)) if is_joined else DatasetStack(dataset, files).count
+    return len(_frames_of(dataset, files)) if is_joined else DatasetStack(dataset, files).count
+
+
+def frames_at(group: h5py.Group, name: str, files: hdf5.Hdf5Files, wanted: Sequence[int] | None = None) -> Frames:
+    """If the name is a link to another file, both files may record something about the frames."""
+    frames = frames_of(dataset := hdf5.require(group, name), files, wanted)
+    if dataset.file == group.file or not any(frames):
+        return frames
+    places, path = range(len(frames)) if wanted is None else wanted, posixpath.join(group.name, name)
+    return with_facts(frames, places, count_frames(dataset, files), group.file, path, files)
 
 
 def frames_of(
@@ -141,11 +152,28 @@ def frames_of(
     nesting: int = 0,
 ) -> Frames:
     """The `wanted` frames, or all. One beyond the dataset's end counts as never written."""
+    frames = _frames_of(dataset, files, wanted, axes, nesting)
+    if not any(frames):
+        return frames
+    count = DatasetStack(dataset, files, axes).count if axes else count_frames(dataset, files)
+    places = range(len(frames)) if wanted is None else wanted
+    # Behind a soft link to another file, a dataset has the link's name.
+    own = dataset if hdf5.get(dataset.file, dataset.name) == dataset else dataset.file[dataset.ref]
+    return with_facts(frames, places, count, dataset.file, own.name, files)
+
+
+def _frames_of(
+    dataset: h5py.Dataset,
+    files: hdf5.Hdf5Files,
+    wanted: Sequence[int] | None = None,
+    axes: Axes | None = None,
+    nesting: int = 0,
+) -> Frames:
     missing_end(dataset)
     if not dataset.size:
         return [None] * len(wanted or ())
     if not axes and (steps := time_steps_of(dataset, files.selection)):
-        every = [frame for step in steps for frame in frames_of(dataset, files, None, step)]
+        every = [frame for step in steps for frame in _frames_of(dataset, files, None, step)]
         return every if wanted is None else [every[index] if index < len(every) else None for index in wanted]
     stack = DatasetStack(dataset, files, axes)
     wanted = range(stack.count) if wanted is None else wanted
@@ -169,7 +197,7 @@ def _without_the_last(frames: Frames) -> Frames:
     return [*frames[:last], *[None] * (len(frames) - last)] if last else frames
 
 
-def without_spare_places(dataset: h5py.Dataset, files: hdf5.Hdf5Files) -> Frames:
+def without_spare_places(group: h5py.Group, name: str, files: hdf5.Hdf5Files) -> Frames:
     """For frames whose number no plan gives, as with flats."""
-    frames = frames_of(dataset, files)
-    return frames[: len(frames) - spare_places(dataset)]
+    frames = frames_at(group, name, files)
+    return frames[: len(frames) - spare_places(hdf5.require(group, name))]

@@ -1,7 +1,9 @@
 """HDF5 datasets with one value for each frame, such as angles and keys."""
 
+import contextlib
 import functools
 from collections.abc import Sequence
+from datetime import UTC, datetime
 
 import h5py
 import numpy as np
@@ -14,9 +16,9 @@ from slicefarm.sources.files.hdf5_ends import missing_end, spare_places
 from slicefarm.sources.files.hdf5_virtual import MAX_NESTING, Taken, resolve
 
 
-def values(dataset: h5py.Dataset, frames: h5py.HLObject | None = None) -> np.ndarray:
+def values(dataset: h5py.Dataset, frames: h5py.HLObject | None = None, before_a_log: float = np.nan) -> np.ndarray:
     """It may be a table, if the `frames` lie along the same axes. Its rows are then joined, as time steps are."""
-    return _read(dataset, set(), frames)[0]
+    return _at_each_frame(_read(dataset, set(), frames)[0], dataset, frames, before_a_log)
 
 
 def floats(dataset: h5py.Dataset) -> np.ndarray:
@@ -27,9 +29,31 @@ def angle_list(dataset: h5py.Dataset, frames: h5py.HLObject | None = None) -> An
     """With NaN wherever the file shows that nothing was written. HDF5 would answer with its fill value."""
     frames = hdf5.get(dataset.parent, "data") if frames is None else frames
     found, written = _read(dataset, fills := set[float](), frames)
-    angles = np.where(written, found.astype(np.float64), np.nan)
+    angles = _at_each_frame(np.where(written, found.astype(np.float64), np.nan), dataset, frames, np.nan)
     axes = dataset.shape if _is_table(dataset) else ()
     return AngleList(angles, hdf5.units(dataset), dataset.name, fills=frozenset(fills), axes=axes)
+
+
+def _at_each_frame(found: np.ndarray, dataset: h5py.Dataset, frames: h5py.HLObject | None, before: float) -> np.ndarray:
+    """A log may have only the changes, so each value holds until the next. Frames may have been taken `before` all."""
+    if not isinstance(frames, h5py.Dataset) or not (hdf5.is_log(dataset.parent) and hdf5.is_log(frames.parent)):
+        return found
+    if len(found) == len(frames):
+        return found
+    changes, taken = _times_ns(dataset.parent)[: len(found)], _times_ns(frames.parent)[: len(frames)]
+    order = np.argsort(changes, kind="stable")
+    return np.asarray(np.r_[before, found[order]][np.searchsorted(changes[order], taken, side="right")])
+
+
+def _times_ns(log: h5py.Group) -> np.ndarray:
+    """They count from the log's own start. A float64 could not tell nanoseconds apart so long after 1970."""
+    times = hdf5.require(log, "time")
+    start, unit_s = hdf5.text(times.attrs.get("start", times.attrs.get("offset"))), hdf5.in_seconds(times)
+    with contextlib.suppress(ValueError):
+        began = datetime.fromisoformat(start or "1970-01-01")
+        start_us = round(began.replace(tzinfo=began.tzinfo or UTC).timestamp() * 1e6)
+        return np.asarray(values(times).astype(np.longdouble) * round(unit_s * 1e9) + 1000 * start_us)
+    raise invalid(f"{times.name} has no known unit or start. Name the frames with --flats and --darks, as FIRST:STOP.")
 
 
 def _is_table(dataset: h5py.Dataset) -> bool:

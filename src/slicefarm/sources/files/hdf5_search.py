@@ -12,6 +12,7 @@ from slicefarm.model.scan import FrameKind
 from slicefarm.sources.files import hdf5
 from slicefarm.sources.files.contents import listed
 from slicefarm.sources.files.dxchange import is_dxchange
+from slicefarm.sources.files.named_frames import in_turn
 from slicefarm.sources.files.names import by_series, in_natural_order
 from slicefarm.sources.files.nexus import find_entries
 
@@ -57,17 +58,24 @@ def images(file: h5py.File) -> list[PurePath]:
     return in_natural_order(found)
 
 
-def matching(file: h5py.File, where: str) -> list[PurePath]:
+def matching(file: h5py.File, where: str, ndim: int = 2) -> list[PurePath]:
     """The datasets of frames that are in a group, or match a pattern. A broken link may be one too."""
     pattern = f"/{where.strip('/')}".rstrip("/")
     found = [
         PurePath(name)
         for name, dataset in hdf5.walk(file)
         if (fnmatch.fnmatchcase(name, pattern) or name.startswith(f"{pattern}/"))
-        and (dataset is None or (hdf5.is_numbers(dataset) and dataset.ndim > 1))
+        and (dataset is None or (hdf5.is_numbers(dataset) and dataset.ndim >= ndim))
         and not _CALIBRATION.fullmatch(name)
     ]
     return in_natural_order(found)
+
+
+def several(file: h5py.File, where: str, ndim: int = 2) -> list[PurePath]:
+    """The datasets of a pattern, or of names and patterns with commas between them. One plain name has none."""
+    if hdf5.get(file, where) is not None or hdf5.broken_link(file, where):
+        return []
+    return [name for some in in_turn(where, lambda one: matching(file, one, ndim)) for name in some]
 
 
 def references(file: h5py.File, inside: str | None, kind: FrameKind) -> Sequence[PurePath | str]:
@@ -76,7 +84,7 @@ def references(file: h5py.File, inside: str | None, kind: FrameKind) -> Sequence
         return []
     if (inside := inside or of_master(file)) is not None:
         if not isinstance(node := hdf5.get(file, inside), h5py.Group):
-            return [inside] if node is not None else matching(file, inside) or [inside]
+            return [inside] if node is not None else several(file, inside) or [inside]
         if find_entries(node) or hdf5.get(node, "instrument") is not None:
             return []
         if len(series := by_series(names := matching(file, inside))) < 2:

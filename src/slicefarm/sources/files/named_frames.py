@@ -122,7 +122,16 @@ class NamedFrames(Contents):
         is_alone = not self.names["flats"] and not self.names["darks"] and not self._was_chosen
         return is_alone and len(names.by_kind([self.names["projections"][0], PurePath("0")])["projections"]) < 2
 
-    def frame_ids(self) -> FrameIds | None:
+    def references(self) -> Frames:
+        found = list[Frame | None]()
+        for name in *self.names["flats"], *self.names["darks"]:
+            with contextlib.suppress(Problem):  # They may have been replaced because they are broken.
+                found += self._frames_in(name)
+        return found
+
+    def frame_ids(self, camera: FrameIds | None) -> FrameIds | None:
+        if camera:
+            return camera
         files = self.names["projections"]
         if len(self._parts) > 1:
             return self._ids_of_parts()

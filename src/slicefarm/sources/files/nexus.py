@@ -1,7 +1,7 @@
 """NXtomo, and any other HDF5 file with all frames in one dataset and perhaps a key that labels them."""
 
 import functools
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import PurePath
 
 import h5py
@@ -15,16 +15,20 @@ from slicefarm.model.selection import runs, runs_of
 from slicefarm.sources.files import hdf5, hdf5_ends, hdf5_lists, nexus_geometry
 from slicefarm.sources.files.angle_steps import Indexes
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.contents import AngleList, Contents, Flips, FrameIds, Frames, reach
+from slicefarm.sources.files.contents import AngleList, Contents, Frame, FrameIds, Frames, reach
+from slicefarm.sources.files.facts import camera_ids, have_gaps, without_room_for_lost
 from slicefarm.sources.files.further_axes import Part
-from slicefarm.sources.files.hdf5_frames import count_frames, frames_of
+from slicefarm.sources.files.hdf5_frames import count_frames, frames_at
 from slicefarm.sources.files.hdf5_metadata import NXTOMO, read_jitters, read_metadata
+from slicefarm.sources.files.places import places_of
 
 _KEYS: dict[FrameKind, int] = {"projections": 0, "flats": 1, "darks": 2}
 _INVALID, _ALIGNMENT = 3, -1
+_LEFT_OUT = {_INVALID: "invalid", _ALIGNMENT: "for alignment", 4: "as background"}
 _DETECTOR = "instrument/detector"
 _DATA = f"{_DETECTOR}/data", "data/data"
 _ENTRY_DEPTH = 3
+_NAME_A_KEY = "Name a key for every frame with --image-key."
 
 
 def find_entries(group: h5py.Group, prefix: str = "", depth: int = _ENTRY_DEPTH) -> dict[str, h5py.Group]:
@@ -52,19 +56,43 @@ class KeyedFrames(Contents):
         if data is None:
             raise invalid(f"{entry.name} in {self.name} has no {_DETECTOR}/data. Name the frames with --projections.")
         self._data = data
+        self._data_name = choices.projections or next(name for name in _DATA if hdf5.get(entry, name) is not None)
 
     def frames(self, kind: FrameKind) -> Frames:
         indexes = np.flatnonzero(self._keys == _KEYS[kind])
         if kind != "projections" and (series := len(runs_of(indexes))) > 1:
             self.notes.append(f"The {kind} were taken in {series} series, and all are averaged: {runs(indexes)}.")
-        return frames_of(self._data, self._files, indexes.tolist())
+        if self._key is None and kind == "projections":
+            return without_room_for_lost(self._at(indexes.tolist()))
+        if not (placed := self._placed):
+            return self._at(indexes.tolist())
+        return [placed.get(index) for index in indexes.tolist()]
+
+    def _at(self, indexes: Sequence[int]) -> Frames:
+        return frames_at(self._entry, self._data_name, self._files, indexes)
+
+    @functools.cached_property
+    def _placed(self) -> dict[int, Frame | None]:
+        """The frames by their places in the plan, if the key has every planned one and the ids show which were lost."""
+        if self._key is None or self._key.size <= self._stored or hdf5.is_log(self._key.parent) or self._part.numbers:
+            return {}
+        ids = camera_ids(frames := self._at(range(self._stored)), (), (), [])
+        if not have_gaps(ids):
+            return {}
+        places = places_of(ids, len(frames), None)
+        if places is None or places[-1] >= self._key.size:
+            raise invalid(f"The camera's ids show lost frames, and do not fit {self._key.name}. {_NAME_A_KEY}")
+        return dict(zip(places.tolist(), frames, strict=True))
+
+    def references(self) -> Frames:
+        return self._at(np.flatnonzero(self._keys[: self._stored]).tolist()) if not self._placed else ()
 
     def projection_names(self) -> list[PurePath]:
-        usual = (name for name in _DATA if hdf5.get(self._entry, name) is not None)
-        return [PurePath(self._entry.name, self._choices.projections or next(usual))]
+        return [PurePath(self._entry.name, self._data_name)]
 
     def spare_places(self) -> int:
-        return hdf5_ends.spare_places(self._data) if self._key is None else 0
+        is_open = self._key is None and not have_gaps(camera_ids(self.frames("projections"), (), (), []))
+        return hdf5_ends.spare_places(self._data) if is_open else 0
 
     def missing_end(self) -> Problem | None:
         return hdf5_ends.missing_end(self._data) if self._key is None else None  # Keys are compared with the stack.
@@ -100,15 +128,15 @@ class KeyedFrames(Contents):
         count = len(angles.values)
         return bool(self._keys.any()) and count in (len(self._keys), self._stored) and count != (self._keys == 0).sum()
 
-    def ids_for_a_range(self) -> FrameIds | None:
+    def ids_for_a_range(self, camera: FrameIds | None) -> FrameIds | None:
         """A frame that is marked invalid may have used up its angle, or have been taken again."""
         own = np.flatnonzero(self._keys == _KEYS["projections"])
         if own.size and (among := own[0] + np.flatnonzero(self._keys[own[0] : own[-1]] == _INVALID)).size:
             doubt = f"Frames {runs(among)} are marked invalid, and it is not known whether they were taken again."
             return FrameIds((), (), doubt=doubt)
         counter = hdf5.get(self._entry, f"{_DETECTOR}/sequence_number")
-        if not hdf5.is_numbers(counter) or counter.dtype.kind == "f" or not counter.size:
-            return None
+        if camera or not hdf5.is_numbers(counter) or counter.dtype.kind == "f" or not counter.size:
+            return camera
         if counter.size not in (len(self._keys), self._part.total):
             return None
         numbers = self._part.of(hdf5_lists.values(counter, self._data)).astype(np.int64)
@@ -135,12 +163,6 @@ class KeyedFrames(Contents):
     def magnification(self) -> float:
         parts = "instrument/source", _DETECTOR
         return hdf5.magnification(*(hdf5.distance_mm(self._entry, f"{part}/distance") for part in parts))
-
-    def flips(self) -> Flips:
-        return nexus_geometry.flips(self._entry, self.notes)
-
-    def records_flips(self) -> bool:
-        return nexus_geometry.records_flips(self._entry)
 
     def refuse_motion(self, pixel_um: float | None, chosen: Indexes | None = None) -> None:
         nexus_geometry.refuse_motion(self._entry, functools.partial(self._of, chosen), pixel_um, self.notes)
@@ -185,9 +207,11 @@ class KeyedFrames(Contents):
     def _part(self) -> Part:
         return self._files.selection.part(self._stored)
 
-    @property
+    @functools.cached_property
     def _key(self) -> h5py.Dataset | None:
-        return self._dataset(self._choices.image_key, f"{_DETECTOR}/image_key", "data/image_key")
+        field = PurePath(self._data_name.removesuffix("/value"))
+        beside = [str(field.with_name("image_key"))] * (field.name == "data")
+        return self._dataset(self._choices.image_key, f"{_DETECTOR}/image_key", "data/image_key", *beside)
 
     @functools.cached_property
     def _keys(self) -> NDArray[np.float64]:
@@ -195,11 +219,11 @@ class KeyedFrames(Contents):
         if (key := self._key) is None:
             self.notes.append("There is no image key, so every frame is taken as a projection.")
             return np.zeros(self._stored)
-        keys = self._part.of(hdf5_lists.values(key, self._data)).astype(np.float64)
-        if not (known := np.isin(keys, [*_KEYS.values(), _INVALID, _ALIGNMENT])).all():
+        keys = self._part.of(hdf5_lists.values(key, self._data, before_a_log=_INVALID)).astype(np.float64)
+        if not (known := np.isin(keys, [*_KEYS.values(), *_LEFT_OUT])).all():
             raise invalid(
                 f"{key.name}[{known.argmin()}] is {keys[known.argmin()]:g}, but keys are 0 (projection), 1 (flat), "
-                "2 (dark) and 3 (invalid). Name another dataset with --image-key."
+                "2 (dark), 3 (invalid) and 4 (background). Name another dataset with --image-key."
             )
         self._check_length(key.name, len(keys))
         control = self._dataset(None, f"{_DETECTOR}/image_key_control", "data/image_key_control")
@@ -207,20 +231,20 @@ class KeyedFrames(Contents):
             if len(marks := self._part.of(hdf5_lists.values(control, self._data))) != len(keys):
                 raise invalid(f"{control.name} has {control.size} keys, but {key.name} has {len(keys)}.")
             keys[marks == _ALIGNMENT] = _ALIGNMENT
-        for value, what in ((_INVALID, "invalid"), (_ALIGNMENT, "for alignment")):
+        for value, what in _LEFT_OUT.items():
             if skipped := runs(np.flatnonzero(keys == value)):
                 self.notes.append(f"Frames that are marked {what} are left out: {skipped}.")
         return keys
 
     def _check_length(self, name: str, count: int) -> None:
         mismatch = f"{name} labels {count} frames, but {self._data.name} has {self._stored}."
-        if count > self._stored and not self._choices.stopped_early:
+        if count > max(self._placed, default=self._stored - 1) + 1 and not self._choices.stopped_early:
             raise hdf5_ends.missing_end(self._data) or invalid(
                 f"{mismatch} If the missing frames are the last ones, give --stopped-early."
             )
-        unlabelled = frames_of(self._data, self._files, range(count, self._stored)) if count < self._stored else ()
+        unlabelled = self._at(range(count, self._stored)) if count < self._stored else ()
         if any(frame and not frame.is_blank() for frame in unlabelled):
-            raise invalid(f"{mismatch} Name a key for every frame with --image-key.")
+            raise invalid(f"{mismatch} {_NAME_A_KEY}")
 
     def _dataset(self, chosen: str | None, *usual: str) -> h5py.Dataset | None:
         if chosen is not None:

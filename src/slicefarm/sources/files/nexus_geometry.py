@@ -16,11 +16,14 @@ _SYSTEM = "NeXus_Coordinate_System"
 _ACROSS_AND_UP = {"mcstas": [0, 1], "esrf": [1, 2]}
 
 
-def flips(entry: h5py.Group, notes: list[str]) -> Flips:
-    """Half a turn about one axis reverses the two others."""
+def flips(entry: h5py.Group, notes: list[str]) -> Flips | None:
+    """Half a turn about one axis reverses the two others. None if the entry does not say."""
     _require_links(entry)
-    signs = np.ones(2)
-    for rotation in _transformations(entry, "instrument/detector", "rotation"):
+    signs, fields = np.ones(2), [f"instrument/detector/{axis}_flipped" for axis in "xy"]
+    rotations = list(_transformations(entry, "instrument/detector", "rotation"))
+    if not rotations and all(hdf5.get(entry, name) is None for name in fields):
+        return None
+    for rotation in rotations:
         readings = hdf5_lists.floats(rotation)  # There may be one for each frame.
         degrees = float(np.median(readings[np.isfinite(readings)])) if np.isfinite(readings).any() else 0.0
         degrees = float(np.degrees(degrees)) if hdf5.units(rotation).lower().startswith("rad") else degrees
@@ -32,7 +35,7 @@ def flips(entry: h5py.Group, notes: list[str]) -> Flips:
             notes.append(f"{rotation.name} tilts the detector by {tilt:.3g} degrees, which is not corrected.")
         if halves % 2:
             signs *= np.where(axis[_across_and_up(entry, rotation.parent)], 1, -1)
-    across, down = (_is_set(entry, f"instrument/detector/{axis}_flipped") for axis in "xy")
+    across, down = (hdf5.is_set(entry, name) for name in fields)
     return Flips(rows=down or bool(signs[1] < 0), columns=across or bool(signs[0] < 0))
 
 
@@ -45,11 +48,6 @@ def _require_links(entry: h5py.Group) -> None:
                 f"The detector's {name} is in {link.filename}, which cannot be opened, so it is not known whether the "
                 f"frames are flipped. Put that file back. {AS_STORED}"
             )
-
-
-def records_flips(entry: h5py.Group) -> bool:
-    has_field = any(hdf5.get(entry, f"instrument/detector/{axis}_flipped") is not None for axis in "xy")
-    return has_field or bool(list(_transformations(entry, "instrument/detector", "rotation")))
 
 
 def _across_and_up(entry: h5py.Group, transformations: h5py.Group) -> list[int]:
@@ -105,7 +103,3 @@ def _transformations(entry: h5py.Group, part: str, kind: str) -> Iterator[h5py.D
         for field in filter(hdf5.is_numbers, (hdf5.get(group, name) for name in group)):
             if hdf5.text(field.attrs.get("transformation_type")).lower() == kind:
                 yield field
-
-
-def _is_set(entry: h5py.Group, name: str) -> bool:
-    return bool(hdf5.number(entry, name)) or hdf5.text(hdf5.get(entry, name)).lower() == "true"

@@ -16,7 +16,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.flips import FLIPPED_BACK
 from slicefarm.model.paths import exists, is_dir, is_file
 from slicefarm.model.scan import FrameKind
 from slicefarm.model.series import NOT_FOR_SERIES
@@ -25,17 +24,18 @@ from slicefarm.sources.files.angle_text import read_angles
 from slicefarm.sources.files.angles import OF_ONE_STEP
 from slicefarm.sources.files.assembly import FRAME_RANGES, assemble
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.contents import AngleList, Contents, Flips, Frames, listed, reading
+from slicefarm.sources.files.contents import AngleList, Contents, Frames, listed, reading
 from slicefarm.sources.files.coverage import of_projections
 from slicefarm.sources.files.dxchange import Dxchange, is_dxchange
+from slicefarm.sources.files.facts import ids_of
 from slicefarm.sources.files.file_scan import FileScan
 from slicefarm.sources.files.further_axes import Selection
-from slicefarm.sources.files.hdf5_frames import without_spare_places
+from slicefarm.sources.files.hdf5_frames import count_frames, without_spare_places
 from slicefarm.sources.files.named_frames import NamedFrames, in_turn
 from slicefarm.sources.files.names import by_series, pattern_of, says_only
 from slicefarm.sources.files.nexus import KeyedFrames, find_entries
 from slicefarm.sources.files.tiff_pages import frames_in
-from slicefarm.sources.files.views import across_sinograms, viewed
+from slicefarm.sources.files.views import across_sinograms
 from slicefarm.sources.files.wholeness import require_one_scan
 
 _ABSENT = {"flats": "the sample", "darks": "the beam"}
@@ -101,17 +101,15 @@ class Opening:
     def borrowed(self, kind: FrameKind, contents: Contents, choices: Choices) -> Frames | None:
         """The flats or darks that replace the scan's own, if the user names any."""
         locator = _elsewhere(choices).get(kind)
-        return (
-            None if locator is None else self._references(kind, locator, _own_flips(contents, choices), contents.notes)
-        )
+        return None if locator is None else self._references(kind, locator, contents.notes)
 
-    def angles(self, choices: Choices) -> AngleList | None:
-        return None if choices.angles is None else self._angles(choices.angles)
+    def angles(self, contents: Contents, choices: Choices) -> AngleList | None:
+        return None if choices.angles is None else self._angles(choices.angles, contents)
 
     def scan(self, contents: Contents, choices: Choices) -> FileScan:
         stored = contents.frames("projections")
         if choices.sinograms:
-            if (ids := contents.frame_ids()) and (ids.doubt or len(set(np.diff(ids.projections))) > 1):
+            if (ids := ids_of(contents, ())) and (ids.doubt or len(set(np.diff(ids.projections))) > 1):
                 raise invalid(f"The sinograms in {self._path} are numbered with gaps. Choose a run with --projections.")
             stored = across_sinograms(stored, self._files)
         elif isinstance(contents, tiff.TiffFile) and len(stored) == 1:
@@ -121,11 +119,11 @@ class Opening:
             )
         if isinstance(contents, tiff.TiffFile) and not choices.planned:
             contents.refuse_a_first_part(choices.angle_range is not None)
-        flips, labels = _own_flips(contents, choices), None if choices.sinograms else contents.labels()
+        labels = None if choices.sinograms else contents.labels()
         part = self._selection.part(len(stored if labels is None else labels))
         borrowed = {kind: self.borrowed(kind, contents, choices) or [] for kind in _elsewhere(choices)}
-        angles = self.angles(choices)
-        of_flats = self._references("darks", choices.darks_of_flats, flips, []) if choices.darks_of_flats else []
+        angles = self.angles(contents, choices)
+        of_flats = self._references("darks", choices.darks_of_flats, []) if choices.darks_of_flats else []
         scan = assemble(contents, stored, choices, angles, borrowed, list(filter(None, of_flats)), part)
         self._selection.require_used()
         scan.files |= {*self._files.opened, *self._lists, *contents.lists}
@@ -165,6 +163,8 @@ class Opening:
         entries = find_entries(file)
         if not entries and not choices.projections:
             choices = replace(choices, projections=hdf5_search.of_master(file))
+        if choices.projections and hdf5.is_log(hdf5.get(file, choices.projections)):
+            choices = replace(choices, projections=f"{choices.projections.rstrip('/')}/value")
         if choices.projections and not isinstance(node := hdf5.get(file, choices.projections), h5py.Dataset):
             matching = functools.partial(_reached, file, choices.stopped_early)
             if node is None and (chosen := in_turn(choices.projections, matching)):
@@ -210,7 +210,11 @@ class Opening:
         chosen: list[Sequence[PurePath]],
         taken: Sequence[str],
     ) -> Contents:
-        others = [name for locator in taken for name in hdf5_search.matching(file, locator)]
+        others = [
+            name
+            for locator in taken
+            for name in hdf5_search.matching(file, locator) or hdf5_search.several(file, locator)
+        ]
         named = NamedFrames(file.filename, names, lambda name: self._frames(file, [name]), chosen, others)
         named.refuse_a_further_axis(
             lambda name: "axis1" if file[str(name)].shape[1:-2] > (1,) else None, choices.angle_range is not None
@@ -218,10 +222,9 @@ class Opening:
         return named
 
     def _frames(self, file: h5py.File, names: Sequence[PurePath | str]) -> Frames:
-        return [frame for name in names for frame in without_spare_places(hdf5.require(file, str(name)), self._files)]
+        return [frame for name in names for frame in without_spare_places(file, str(name), self._files)]
 
-    def _references(self, kind: FrameKind, locator: str, flips: Flips | None, notes: list[str]) -> Frames:
-        """Flipped as the scan's own frames are stored, if both files say how that is."""
+    def _references(self, kind: FrameKind, locator: str, notes: list[str]) -> Frames:
         path, inside = self._split(locator)
         if (
             is_file(path)
@@ -234,26 +237,21 @@ class Opening:
             notes.append(
                 f"The {kind} are {inside or listed(names)}" + ("." if path == self._path else f" of {path.name}.")
             )
-            owners = (
-                KeyedFrames(entry, self._files, Choices(projections=f"/{names[0]}"))
-                for name, entry in find_entries(file).items()
-                if PurePath("/", names[0]).is_relative_to(name)
-            )
-            return _flipped_like(flips, next(owners, Dxchange(file, self._files)), self._frames(file, names))
+            return self._frames(file, names)
         notes.append(f"The {kind} are from {path.name}.")
         if not exists(path) and (paths := self._tiffs(locator)):
             return [frame for one in paths for frame in self._read_tiff(one)]
         other = self._contents(path, Choices(entry=inside))
         if any(frames := other.frames(kind)) and not (len(frames) == 1 and frames[0] and frames[0].is_blank()):
             skipped = getattr(other.recorded(), f"skip_{kind}", ())
-            return _flipped_like(flips, other, [frame for index, frame in enumerate(frames) if index not in skipped])
+            return [frame for index, frame in enumerate(frames) if index not in skipped]
         # Flats and darks are often recorded as a scan of their own.
         if not (unlabelled := list(filter(None, other.frames("projections")))):
             raise invalid(f"{path} has no {kind}. Name a dataset of them as {path}::/DATASET, or TIFFs by a pattern.")
         found = other.projection_names()
         where = f"{path}::{pattern_of(found)}" if is_file(path) and h5py.is_hdf5(path) else pattern_of(found)
         self._require_label(kind, path, found, len(unlabelled), where, other.records_a_turn())
-        return _flipped_like(flips, other, unlabelled)
+        return unlabelled
 
     def _require_label(
         self, kind: FrameKind, path: Path, inside: Sequence[PurePath], frames: int, where: str, turns: bool = False
@@ -268,10 +266,10 @@ class Opening:
                 f"taken without {_ABSENT[kind]}, name them as '{where}{'*' * exists(Path(where))}'."
             )
 
-    def _angles(self, locator: str) -> AngleList:
-        path, inside = self._split(locator)
+    def _angles(self, locator: str, contents: Contents) -> AngleList:
+        path, inside = self._split(locator, ndim=1)
         if inside is not None:
-            return hdf5_lists.angle_list(hdf5.require(self._files.open(path), inside))
+            return self._listed_angles(self._files.open(path), inside, contents)
         if exists(path) and not is_dir(path) and not h5py.is_hdf5(path):
             self._lists.append(path)
             return read_angles(path)
@@ -284,8 +282,28 @@ class Opening:
             return dataclasses.replace(angles, values=of_projections(angles.values, labels))
         return angles
 
-    def _split(self, locator: str) -> tuple[Path, str | None]:
-        """The file, and the path inside it."""
+    def _listed_angles(self, file: h5py.File, where: str, contents: Contents) -> AngleList:
+        """Of one dataset, or of one for each part of the scan."""
+        own = self._files.opened.get(self._path)
+        stacks = [hdf5.find(own, str(name)) for name in contents.projection_names()] if own else []
+        if not (names := hdf5_search.several(file, where, ndim=1)):
+            return hdf5_lists.angle_list(hdf5.require(file, where), stacks[0] if len(stacks) == 1 else None)
+        parts = [hdf5_lists.angle_list(hdf5.require(file, str(name))) for name in names]
+        for part, stack in zip(parts[:-1], stacks, strict=False) if len(parts) == len(stacks) else ():
+            if stack is not None and (count := count_frames(stack, self._files)) != len(part.values):
+                raise invalid(
+                    f"{part.name} has {len(part.values)} angles, but {stack.name} has {count} frames. Give one list "
+                    "with an angle for each projection."
+                )
+        if len({part.units for part in parts}) > 1:
+            raise invalid(
+                f"The lists of --angles have different units: {listed(part.units or 'none' for part in parts)}."
+            )
+        values, fills = np.concatenate([part.values for part in parts]), (part.fills for part in parts)
+        return AngleList(values, parts[0].units, where, fills=frozenset().union(*fills))
+
+    def _split(self, locator: str, ndim: int = 2) -> tuple[Path, str | None]:
+        """The file, and the path inside it. That may name several datasets, of at least `ndim` axes."""
         name, separator, inside = locator.partition("::")
         path = Path(name).expanduser()
         if self._folder and not exists(path) and exists(self._folder / path):
@@ -297,7 +315,7 @@ class Opening:
             if (
                 hdf5.get(file, locator) is not None
                 or hdf5.broken_link(file, locator)
-                or hdf5_search.matching(file, locator)
+                or hdf5_search.several(file, locator, ndim)
             ):
                 return self._path, locator
             if not self._tiffs(locator):
@@ -331,22 +349,6 @@ def _elsewhere(choices: Choices) -> dict[FrameKind, str]:
     """The locators of flats and darks that are not among the projections."""
     locators: dict[FrameKind, str | None] = {"flats": choices.flats, "darks": choices.darks}
     return {kind: text for kind, text in locators.items() if text is not None and not FRAME_RANGES.fullmatch(text)}
-
-
-def _own_flips(contents: Contents, choices: Choices) -> Flips | None:
-    return None if choices.as_stored else _known_flips(contents)
-
-
-def _known_flips(contents: Contents) -> Flips | None:
-    """None if a file is silent about them, as an export is of frames that came as they are."""
-    is_upright = (recorded := contents.recorded()) and any(FLIPPED_BACK in note for note in recorded.notes)
-    return flips if any(flips := contents.flips()) or is_upright or contents.records_flips() else None
-
-
-def _flipped_like(own: Flips | None, other: Contents, frames: Frames) -> Frames:
-    if own is None or (theirs := _known_flips(other)) is None or own == theirs:
-        return frames
-    return viewed(list(filter(None, frames)), Flips(own.rows != theirs.rows, own.columns != theirs.columns))
 
 
 def _at_most_one(**flags: object) -> None:

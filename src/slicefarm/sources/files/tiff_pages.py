@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import re
 import struct
 from collections.abc import Iterator
 from pathlib import Path
@@ -10,12 +11,15 @@ import numpy as np
 import tifffile
 
 from slicefarm.model.errors import invalid
-from slicefarm.sources.files.contents import Frame, in_micrometres, reading
+from slicefarm.sources.files.contents import AS_STORED, Facts, Flips, Frame, in_micrometres, reading
 from slicefarm.sources.files.further_axes import Selection
 from slicefarm.sources.files.tiff_axes import axes_of, first_stack, selected_pages
 from slicefarm.sources.source import Pixels
 
 _FAILURES = (ValueError, RuntimeError, LookupError, TypeError, ArithmeticError, SyntaxError, struct.error)
+_ORIENTATION, _TIME_STAMP, _UNIQUE_ID = 274, 65000, 65001
+_FLIPS = {1: Flips(), 2: Flips(columns=True), 3: Flips(rows=True, columns=True), 4: Flips(rows=True)}
+_EXPOSURE = re.compile(r"(?:AcquireTime|ExposureTime):([0-9]+\.?[0-9]*)")
 
 
 class TiffStack:
@@ -56,13 +60,26 @@ def frames_in(path: Path, selection: Selection) -> list[Frame]:
                 continue
             count = _frames_on(page, path, alone=len(file.pages) == 1)
             stack = TiffStack(path, page, count)
-            frames += (
-                Frame(stack, index, sum(page.databytecounts) * (stack.packed and count == 1)) for index in range(count)
-            )
+            packed_bytes, facts = sum(page.databytecounts) * (stack.packed and count == 1), _facts(page, count)
+            frames += (Frame(stack, index, packed_bytes, facts=facts) for index in range(count))
         if not frames:
             raise invalid(f"{path} has no image.")
         is_lone = len(frames) == 1 and not file.is_micromanager  # Its description may be that of a whole folder.
         return frames if is_lone else [frames[page] for page in selected_pages(file, path, len(frames), selection)]
+
+
+def _facts(page: tifffile.TiffPage, count: int) -> Facts:
+    """areaDetector writes its time stamp, the camera's id, and then its attributes as `name:value`."""
+    tags, facts = page.tags, Facts()
+    if (orientation := tags.valueof(_ORIENTATION)) in _FLIPS:
+        facts = Facts(flips=_FLIPS[orientation])
+    elif orientation:
+        facts = Facts(refusal=f"The TIFF orientation {orientation} turns the frames by 90 degrees. {AS_STORED}")
+    if count > 1 or _TIME_STAMP not in tags or not isinstance(number := tags.valueof(_UNIQUE_ID), int):
+        return facts
+    times = (_EXPOSURE.fullmatch(str(tag.value)) for tag in tags if tag.code > _UNIQUE_ID)
+    exposure_s = next((float(match[1]) for match in times if match), None)
+    return facts._replace(id=number, all_ids=(number,), ids_name=f"TIFF tag {_UNIQUE_ID}", exposure_s=exposure_s)
 
 
 def described_images(path: Path) -> tuple[int, int]:

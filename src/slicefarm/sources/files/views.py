@@ -1,51 +1,71 @@
-"""Other views of stored frames: flipped, as unsigned counts, on other darks, at another time, or across sinograms."""
+"""Other views of stored frames: flipped, unsigned, masked, on other darks, at another time, or across sinograms."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from slicefarm.engine.beam_change import MOST_CHANGE
 from slicefarm.model.errors import invalid
-from slicefarm.sources.files.contents import Flips, Frame, Frames, Stack
+from slicefarm.sources.files.contents import Facts, Flips, Frame, Frames, Stack
 from slicefarm.sources.files.hdf5 import Hdf5Files
+from slicefarm.sources.files.pixels import convert
 from slicefarm.sources.source import Pixels
 
 
 class _View:
-    def __init__(self, stack: Stack, flips: Flips, unsigned: bool) -> None:
-        self._stack, self._flips = stack, flips
+    """A stack with the same frames, whose `change` is given the pixels and their rows."""
+
+    def __init__(
+        self,
+        stack: Stack,
+        change: Callable[[Pixels, slice], Pixels],
+        dtype: str | None = None,
+        upside_down: bool = False,
+    ) -> None:
+        self._stack, self._change, self._upside_down = stack, change, upside_down
         self.name, self.path, self.frame_shape, self.packed = stack.name, stack.path, stack.frame_shape, stack.packed
-        self.dtype = np.dtype(stack.dtype.str.replace("i", "u")) if unsigned else stack.dtype
+        self.dtype = stack.dtype if dtype is None else np.dtype(dtype)
 
     def read(self, index: int, rows: range) -> Pixels:
-        if self._flips.rows:
+        if self._upside_down:
             rows = range(self.frame_shape[0] - rows.stop, self.frame_shape[0] - rows.start)
-        pixels = self._stack.read(index, rows).astype(self.dtype, copy=False)
-        return pixels[:: -1 if self._flips.rows else 1, :: -1 if self._flips.columns else 1]
+        return np.asarray(self._change(self._stack.read(index, rows), slice(rows.start, rows.stop)), self.dtype)
 
 
-def viewed(frames: Sequence[Frame], flips: Flips, unsigned: bool = False) -> list[Frame]:
-    if not any(flips) and not unsigned:
-        return list(frames)
-    return [Frame(_View(frame.stack, flips, unsigned), frame.number) for frame in frames]
+def flipped(frame: Frame, flips: Flips) -> Frame:
+    if not any(flips):
+        return frame
+    return frame._replace(stack=_View(frame.stack, lambda pixels, _: flips.of(pixels), upside_down=flips.rows))
 
 
-class _Rescaled:
-    def __init__(self, stack: Stack, gain: Pixels, shift: Pixels) -> None:
-        self._stack, self._gain, self._shift, self.dtype = stack, gain, shift, stack.dtype
-        self.name, self.path, self.frame_shape, self.packed = stack.name, stack.path, stack.frame_shape, stack.packed
-
-    def read(self, index: int, rows: range) -> Pixels:
-        pixels = self._stack.read(index, rows)
-        changed = pixels * self._gain[rows.start : rows.stop] + self._shift[rows.start : rows.stop]
-        if self.dtype.kind != "f":  # The maximum marks a pixel that measured nothing.
-            limits = np.iinfo(self.dtype)
-            changed = np.where(pixels == limits.max, pixels, np.rint(changed).clip(limits.min, limits.max))
-        return np.asarray(changed, self.dtype)
+def as_unsigned(frames: Iterable[Frame]) -> list[Frame]:
+    return [
+        frame._replace(stack=_View(frame.stack, lambda pixels, _: pixels, frame.stack.dtype.str.replace("i", "u")))
+        for frame in frames
+    ]
 
 
-def _rescaled(flats: Sequence[Frame], gain: Pixels, shift: Pixels) -> list[Frame]:
-    return [flat if flat.is_blank() else Frame(_Rescaled(flat.stack, gain, shift), flat.number) for flat in flats]
+def marked(frames: Sequence[Frame], bad: NDArray[np.bool_], dtype: str) -> list[Frame]:
+    """The `bad` pixels have measured nothing."""
+
+    def mark(pixels: Pixels, rows: slice) -> Pixels:
+        convert(pixels, out := np.empty(pixels.shape, dtype))
+        out[bad[rows]] = np.nan if out.dtype.kind == "f" else np.iinfo(dtype).max
+        return out
+
+    return [Frame(_View(frame.stack, mark, dtype), frame.number) for frame in frames]
+
+
+def rescaled(frames: Sequence[Frame], gain: Pixels | float, shift: Pixels | float) -> list[Frame]:
+    def change(pixels: Pixels, rows: slice) -> Pixels:
+        times, plus = (np.broadcast_to(by, frames[0].stack.frame_shape)[rows] for by in (gain, shift))
+        if pixels.dtype.kind == "f":
+            return np.asarray(pixels * times + plus)
+        limits = np.iinfo(pixels.dtype)  # The maximum marks a pixel that measured nothing.
+        return np.where(pixels == limits.max, pixels, np.rint(pixels * times + plus).clip(limits.min, limits.max))
+
+    return [frame if frame.is_blank() else frame._replace(stack=_View(frame.stack, change)) for frame in frames]
 
 
 def _mean(frames: Sequence[Frame]) -> Pixels:
@@ -54,8 +74,7 @@ def _mean(frames: Sequence[Frame]) -> Pixels:
 
 def on_other_darks(flats: Sequence[Frame], own: Sequence[Frame], darks: Sequence[Frame]) -> list[Frame]:
     """The flats as they would be over `darks`, which the engine subtracts, in place of their `own`."""
-    shift = _mean(darks) - _mean(own)
-    return _rescaled(flats, np.ones_like(shift), shift)
+    return rescaled(flats, 1.0, _mean(darks) - _mean(own))
 
 
 @np.errstate(all="ignore")
@@ -74,7 +93,7 @@ def at_other_times(
     first, last = (np.median(some, axis=0) - dark for some in ends)  # The engine has not screened them yet.
     change = np.where((first < MOST_CHANGE * last) & (last < MOST_CHANGE * first), last / first, 1)
     early, late = change ** times[0], change ** (times[1] - 1)
-    return _rescaled(flats[:opening], early, dark * (1 - early)) + _rescaled(flats[opening:], late, dark * (1 - late))
+    return rescaled(flats[:opening], early, dark * (1 - early)) + rescaled(flats[opening:], late, dark * (1 - late))
 
 
 class _Sinograms:
@@ -99,4 +118,7 @@ def across_sinograms(images: Frames, files: Hdf5Files) -> list[Frame]:
     if len(sinograms) < len(images) or len({(one.stack.frame_shape, one.stack.dtype) for one in sinograms}) != 1:
         raise invalid("With --sinograms, every image must be written, and all must have one size and one type.")
     stack = _Sinograms(sinograms, files)
-    return [Frame(stack, index) for index in range(stack.count)]
+    own = sinograms[0].facts
+    is_silent = own.mask is None and not (own.refusal or own.scaling or any(own.flips or ()))
+    facts = Facts(unused=() if is_silent else ("The sinograms' recorded orientation, mask or offset is not used.",))
+    return [Frame(stack, index, facts=facts) for index in range(stack.count)]

@@ -1,0 +1,169 @@
+"""Puts to use what files record about their frames. What cannot be used is named in a note.
+
+Projections are sent with their own counts, since a cluster keeps them for re-runs. So whatever can be is a setting, and
+the rest is put into the flats and darks.
+"""
+
+import itertools
+import math
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+
+import numpy as np
+
+from slicefarm.model.errors import invalid
+from slicefarm.model.flips import FLIPPED_BACK, SIDES
+from slicefarm.model.scan import FrameKind
+from slicefarm.sources.files.contents import Contents, Facts, Flips, Frame, FrameIds, Frames
+from slicefarm.sources.files.places import places_of
+from slicefarm.sources.files.views import flipped, marked, rescaled
+
+_SAME_EXPOSURE = 0.02
+
+
+def camera_ids(projections: Frames, references: Frames, borrowed: Frames, notes: list[str]) -> FrameIds | None:
+    """None if the camera's ids say nothing. Flats and darks take up ids too, even those `borrowed` from other files."""
+    if not (ids := _ids(projections)):
+        return None
+    name, steps = (
+        next(frame.facts.ids_name for frame in projections if frame and frame.facts.id is not None),
+        np.diff(ids),
+    )
+    lists = {id(frame.facts.all_ids): frame.facts.all_ids for frame in (*projections, *references) if frame}
+    listed = Counter(itertools.chain(*set(lists.values()))) - Counter(ids)
+    between = {number for number in _ids(borrowed) if ids[0] < number < ids[-1]}
+    found = FrameIds(ids, [*listed, *(() if between & {*ids} else between)], from_camera=True)
+    is_short = any(projections[len(ids) :])
+    if (steps < 1).any() and (steps > 1).any():
+        return FrameIds(
+            (), (), doubt=f"The camera's ids in {name} jump to and fro, so frames are lost or out of order."
+        )
+    if is_short and have_gaps(found):
+        return FrameIds((), (), doubt=f"{name} shows lost frames, but ends before the projections do.")
+    if is_short or (steps < 1).any():
+        notes.append(f"{name} does not match the projections, so lost frames cannot be told from it.")
+        return None
+    return FrameIds([*ids, *range(ids[-1] + 1, ids[-1] + 1 + len(projections) - len(ids))], found.others, True)
+
+
+def _ids(frames: Frames) -> list[int]:
+    """Up to the first written frame that has none. A place that was never written follows on from its neighbour."""
+    numbered = list(itertools.takewhile(lambda frame: not frame or frame.facts.id is not None, frames))
+    known = {place: frame.facts.id for place, frame in enumerate(numbered) if frame and frame.facts.id is not None}
+    ids = list[int]()
+    for place in range(max(known, default=-1) + 1):
+        ids.append(known.get(place, ids[-1] + 1) if ids else known[min(known)] - min(known))
+    return ids
+
+
+def ids_of(contents: Contents, borrowed: Frames, for_a_range: bool = False) -> FrameIds | None:
+    projections = contents.frames("projections")
+    is_numbered = any(frame and frame.facts.id is not None for frame in projections)
+    camera = camera_ids(projections, contents.references(), borrowed, contents.notes) if is_numbered else None
+    return contents.ids_for_a_range(camera) if for_a_range else contents.frame_ids(camera)
+
+
+def have_gaps(ids: FrameIds | None) -> bool:
+    """Whether they rise, and frames were lost between the projections."""
+    if ids is None or len(ids.projections) < 2 or np.diff(ids.projections).min() < 1:
+        return False
+    places = places_of(ids, len(ids.projections), None)
+    return places is None or bool(places[-1] >= len(places))
+
+
+def without_room_for_lost(frames: Frames) -> Frames:
+    """A stack that was sized for the plan has a place left over at its end for each frame that was lost."""
+    count = len(_ids(frames))
+    is_spare = have_gaps(camera_ids(frames[:count], (), (), [])) and all(
+        not one or one.is_blank() for one in frames[count:]
+    )
+    return frames[:count] if is_spare else frames
+
+
+class Corrections:
+    """For one scan. A frame whose file is silent about something is taken to be like the projections."""
+
+    def __init__(self, frames: Mapping[FrameKind, Sequence[Frame]], as_stored: bool, notes: list[str]) -> None:
+        self._as_stored, self._notes = as_stored, notes
+        self._facts = {kind: [Facts() if as_stored else one.facts for one in some] for kind, some in frames.items()}
+        every, own = list(itertools.chain(*self._facts.values())), self._facts["projections"]
+        if refusal := next((facts.refusal for facts in every if facts.refusal), ""):
+            raise invalid(refusal)
+        notes += dict.fromkeys(note for facts in every for note in facts.unused)
+        self._flips = next((facts.flips for facts in own if facts.flips), None)
+        self._scaling = own[0].scaling
+        self._masks = {id(facts.mask): (facts.mask, self._flips_of(facts)) for facts in every if facts.mask is not None}
+        if sides := list(itertools.compress(SIDES, self._flips or ())):
+            notes.append(
+                f"The detector is flipped {' and '.join(sides)}, {FLIPPED_BACK}. Rows and the centre are "
+                "counted after that."
+            )
+
+    def alike(self, frames: Iterable[Frame]) -> list[Frame]:
+        """Upright, and in the stored counts of the first projection."""
+        upright = [flipped(frame, self._flips_of(frame.facts)) for frame in frames]
+        return list(map(self._in_own_counts, upright)) if self._scaling else upright
+
+    def _flips_of(self, facts: Facts) -> Flips:
+        return (facts.flips or self._flips) if self._flips else Flips()
+
+    def _in_own_counts(self, frame: Frame) -> Frame:
+        if not (own := self._scaling) or (theirs := frame.facts.scaling or own)[:2] == own[:2]:
+            return frame
+        gain = theirs.factor / own.factor
+        return rescaled([frame], gain, theirs.offset * gain - own.offset)[0]
+
+    def dark_level(self) -> tuple[float, str] | None:
+        """The stored count that means none, and what says so. With darks, an offset and a factor cancel out."""
+        return (-self._scaling.offset, self._scaling.name) if self._scaling and self._scaling.offset else None
+
+    def darks_by_exposure(self, flats_have_theirs: bool) -> tuple[list[int], list[int]]:
+        """The darks that the projections must do without, and those of them that the flats need."""
+        times = {kind: [one.exposure_s for one in some if one.exposure_s] for kind, some in self._facts.items()}
+        if not times["projections"]:
+            return [], []
+        for kind in "projections", "flats":
+            if times[kind] and not _are_close(low := min(times[kind]), high := max(times[kind])):
+                self._notes.append(f"The {kind} have exposures from {low:g} to {high:g} s, which are not evened out.")
+        own_s, flats_s = (float(np.median(times[kind] or times["projections"])) for kind in ("projections", "flats"))
+        if not _are_close(flats_s, own_s):
+            self._notes.append(
+                f"The flats have an exposure of {flats_s:g} s, and the projections of {own_s:g} s. They are not "
+                "scaled, since a factor on whole frames hardly changes a slice."
+            )
+        own = of_flats = self._nearest_darks("projections", own_s)
+        if not flats_have_theirs and not _are_close(flats_s, own_s):
+            of_flats = self._nearest_darks("flats", flats_s)
+        if others := [index for index in range(len(self._facts["darks"])) if index not in own]:
+            self._notes.append(f"{len(others)} darks have another exposure than the projections, which skip them.")
+        return others, of_flats if of_flats != own else []
+
+    def _nearest_darks(self, kind: FrameKind, wanted_s: float) -> list[int]:
+        times = [facts.exposure_s or wanted_s for facts in self._facts["darks"]]
+        nearest_s = min(times, key=lambda time_s: abs(time_s - wanted_s), default=wanted_s)
+        if not _are_close(nearest_s, wanted_s):
+            self._notes.append(
+                f"The {kind} have an exposure of {wanted_s:g} s, but their darks of {nearest_s:g} s. If the camera has "
+                "dark current, the values are off. Name darks of the right exposure with "
+                f"{'--darks-of-flats' if kind == 'flats' else '--darks'}."
+            )
+        return [index for index, time_s in enumerate(times) if _are_close(time_s, nearest_s)]
+
+    @property
+    def has_a_mask(self) -> bool:
+        return bool(self._masks)
+
+    def masked(self, darks: Sequence[Frame], dtype: str) -> list[Frame]:
+        """A pixel whose darks measured nothing has no beam, so the engine fills it in every projection."""
+        if not self._masks:
+            return list(darks)
+        bad = np.logical_or.reduce([flips.of(mask) for mask, flips in self._masks.values()])
+        fate = (
+            "They are marked so in the darks, and filled." if darks else "That is not used with another scan's darks."
+        )
+        self._notes.append(f"The detector's pixel_mask has {bad.sum()} bad pixels. {fate}")
+        return marked(darks, bad, dtype)
+
+
+def _are_close(one_s: float, other_s: float) -> bool:
+    return math.isclose(one_s, other_s, rel_tol=_SAME_EXPOSURE)

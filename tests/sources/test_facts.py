@@ -1,0 +1,291 @@
+"""What a file records about its frames is used in every layout, or named as unused."""
+
+import h5py
+import numpy as np
+import pytest
+import tifffile
+
+from slicefarm.model.errors import Problem
+from slicefarm.sources.dxchange import write_dxchange
+from slicefarm.sources.files import Choices, open_scan
+from slicefarm.sources.files.comparison import differences
+from slicefarm.sources.files.growing import GrowingScan
+from tests.sources.scan_files import (
+    ANGLES,
+    DARKS,
+    FLATS,
+    KEYS,
+    PROJECTIONS,
+    STACK,
+    STACK_ANGLES,
+    Read,
+    dxchange,
+    nxtomo,
+    write_hdf5,
+)
+
+CAME = np.delete(np.arange(12), [4, 7, 8])
+IDS = "entry/instrument/NDAttributes/NDArrayUniqueId"
+DETECTOR = "entry0000/instrument/detector"
+RANGE = {"angle_range": (0, 165)}
+MASK = np.zeros((5, 7), "u4")
+MASK[1, 2], MASK[4, 0], MASK[2, 2] = 1 << 3, 1 << 8, 1 << 31
+BAD = (MASK & 0xFFFF) > 0
+
+
+def area_detector(path, frames, ids, more=()):
+    links = {"entry/data/data": h5py.SoftLink("/entry/instrument/detector/data")}
+    return write_hdf5(path, {"entry/instrument/detector/data": frames, IDS: np.array(ids, "i4"), **links, **dict(more)})
+
+
+def bluesky(folder, ids=CAME + 5, flat_ids=(3, 4), frames=PROJECTIONS[CAME], of_scan=(), of_darks=()):
+    """A file for each kind of frame, and the choices that name them."""
+    flats, darks = area_detector(folder / "flats.h5", FLATS, flat_ids), folder / "darks.h5"
+    area_detector(darks, DARKS, [1, 2], of_darks)
+    scan = area_detector(folder / "rock.h5", frames, ids, of_scan)
+    return scan, {"projections": "/entry/data/data", "flats": str(flats), "darks": str(darks)}
+
+
+def linked(folder):
+    scan, choices = bluesky(folder)
+    master = write_hdf5(folder / "master.h5", {"camera": h5py.ExternalLink(scan.name, "/entry/data/data")})
+    return master, choices | {"projections": "/camera"}
+
+
+def joined(folder):
+    """NXtomo whose frames are a virtual dataset of three files."""
+    scan, choices = bluesky(folder)
+    layout = h5py.VirtualLayout((13, 5, 7), "u2")
+    for path, start, count in (choices["darks"], 0, 2), (choices["flats"], 2, 2), (scan, 4, 9):
+        layout[start : start + count] = h5py.VirtualSource(str(path), "/entry/data/data", (count, 5, 7))
+    return nxtomo(folder / "rock.nx", data=layout, image_key=KEYS[:13], angles=None), {}
+
+
+def keyed_for_the_plan(folder):
+    came = np.r_[0:4, CAME + 4]
+    area_detector(folder / "camera.h5", STACK[came], came + 1)
+    return nxtomo(folder / "rock.nx", data=h5py.ExternalLink("camera.h5", "/entry/data/data")), {}
+
+
+def tagged(path, frame, number, *more):
+    tags = [(65000, "d", 1, 1e9, False), (65001, "I", 1, int(number), False), *more]
+    tifffile.imwrite(path, frame, metadata=None, extratags=tags)
+
+
+def tagged_tiffs(folder, ids=CAME + 5, frames=PROJECTIONS[CAME], flat_ids=(3, 4)):
+    for word, some, numbers in ("dark", DARKS, (1, 2)), ("flat", FLATS, flat_ids), ("rock", frames, ids):
+        for count, (frame, number) in enumerate(zip(some, numbers, strict=True)):
+            tagged(folder / f"{word}_{count:03}.tif", frame, number)
+    return folder, {}
+
+
+@pytest.mark.parametrize("layout", [bluesky, linked, joined, keyed_for_the_plan, tagged_tiffs])
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_the_cameras_ids_place_the_projections(tmp_path, layout, is_listed):
+    path, choices = layout(tmp_path)
+    np.savetxt(triggers := tmp_path / "triggers.txt", ANGLES, header="degrees")
+    read = Read(path, **choices, **({"angles": str(triggers)} if is_listed else RANGE))
+    assert read.is_the_scan(CAME)
+    assert "3 of 12 projections were lost or never taken (counting from 0: 4, 7" in read.notes
+
+
+@pytest.mark.parametrize("layout", [bluesky, tagged_tiffs])
+def test_flats_in_the_middle_of_a_scan_take_up_ids_and_are_no_loss(tmp_path, layout):
+    path, choices = layout(tmp_path, ids=np.r_[3:9, 11:17], flat_ids=(9, 10), frames=PROJECTIONS)
+    assert Read(path, **choices, **RANGE).is_the_scan()
+
+
+def test_so_do_those_in_the_projections_own_stack(h5):
+    order = np.r_[0:2, 4:10, 2:4, 10:16]
+    nxtomo(h5, data=STACK[order], image_key=KEYS[order], angles=None)
+    write_hdf5(h5, {"entry0000/instrument/NDAttributes/NDArrayUniqueId": np.arange(1, 17)}, "a")
+    assert Read(h5, **RANGE).is_the_scan()
+
+
+@pytest.mark.parametrize("layout", [bluesky, tagged_tiffs])
+def test_ids_out_of_order_are_refused_and_those_that_do_not_count_are_named(tmp_path, layout):
+    path, choices = layout(tmp_path, ids=np.r_[5, 6, 8, 7, 9:17], frames=PROJECTIONS)
+    with pytest.raises(Problem, match=r"out of order.*--angles"):
+        Read(path, **choices, **RANGE)
+    path, choices = layout(tmp_path, ids=[1] * 12, frames=PROJECTIONS)
+    assert (read := Read(path, **choices, **RANGE)).is_the_scan()
+    assert "lost frames cannot be told" in read.notes
+
+
+def test_a_series_keeps_its_windows_when_frames_are_lost(tmp_path):
+    came = np.delete(np.arange(24), [4, 15])
+    path, choices = bluesky(tmp_path, came + 5, frames=np.tile(PROJECTIONS, (2, 1, 1))[came])
+    with open_scan(path, Choices(**choices, angle_range=(0, 345), window=12)) as series:
+        second = series.volume(1)
+        assert second.settings.angles_deg == tuple(ANGLES + 180) and second.settings.skip_projections == (3,)
+        assert np.array_equal(second.frame("projections", 4).read(), PROJECTIONS[4])
+
+
+def followed(path, choices):
+    """The plan, the frames that are sent by it, and how the finished files differ."""
+    growing = GrowingScan(path, Choices(**choices), {"projections": 12})
+    plan = growing.survey().plan or growing.survey().plan
+    slots = [(kind, k) for kind in ("darks", "flats", "projections") for k in range(plan.settings.count(kind))]
+    sent = dict(growing.whole_frames(plan, slots))
+    with open_scan(path, Choices(**choices)) as finished:
+        return plan, sent, differences(plan.settings, growing.digests, finished)
+
+
+def test_a_followed_folder_sends_no_projection_after_a_lost_one(tmp_path):
+    tagged_tiffs(tmp_path, [5, 6, 7], PROJECTIONS[:3])
+    growing, slots = (
+        GrowingScan(tmp_path, Choices(**RANGE), {"projections": 12}),
+        [("projections", k) for k in range(12)],
+    )
+    plan = growing.survey().plan
+    assert list(dict(growing.whole_frames(plan, slots))) == slots[:3]
+    for count in range(3, 6):
+        tagged(tmp_path / f"rock_{count:03}.tif", PROJECTIONS[CAME[count]], CAME[count] + 5)
+    assert [list(dict(growing.whole_frames(plan, slots[3:]))) for _ in range(2)] == [slots[3:4]] * 2
+
+
+def test_a_followed_file_gives_what_the_finished_one_does(h5, monkeypatch):
+    monkeypatch.setattr("slicefarm.sources.files.growing.Look.has_a_writer", True)
+    nxtomo(
+        h5, data=STACK[2:], image_key=KEYS[2:], angles=(ANGLES, "deg"), pixel_mask=MASK, data_offset=-90, x_flipped=1
+    )
+    _, sent, unlike = followed(h5, {})
+    assert len(sent) == 15 and not unlike
+    assert np.array_equal(sent["darks", 0], np.where(BAD, 65535, 90)[:, ::-1])
+
+
+def test_each_kind_of_frame_gets_the_darks_of_its_own_exposure(h5):
+    frames, keys = np.concatenate([DARKS - 40, STACK]), np.r_[2, 2, KEYS]
+    times = (np.r_[25, 25, 100, 100, 25, 25, [100] * 12], "ms")
+    read = Read(nxtomo(h5, data=frames, image_key=keys, angles=(ANGLES, "deg"), count_time=times))
+    assert read.settings.skip_darks == (0, 1) and np.array_equal(read.darks, frames[:4])
+    assert np.array_equal(read.flats, FLATS + 40) and np.array_equal(read.projections, PROJECTIONS)
+    assert "The flats have an exposure of 0.025 s, and the projections of 0.1 s" in read.notes
+    assert np.array_equal(Read(h5, as_stored=True).flats, FLATS)
+
+
+@pytest.mark.parametrize("field", ["NDAttributes/AcquireTime", "detector/count_time"])
+def test_darks_of_another_exposure_in_another_file_are_named(tmp_path, field):
+    field = f"entry/instrument/{field}"
+    path, choices = bluesky(tmp_path, of_scan={field: [1.0] * 9}, of_darks={field: [0.1] * 2})
+    assert "exposure of 1 s, but their darks of 0.1 s" in Read(path, **choices, **RANGE).notes
+    bluesky(tmp_path, of_scan={field: [1.0] * 9}, of_darks={field: [1.001] * 2})
+    assert "exposure" not in Read(path, **choices, **RANGE).notes
+
+
+def test_exposures_in_tiff_tags_count_too(tmp_path):
+    for word, frames, time_s in ("dark", DARKS, 0.1), ("flat", FLATS, 1), ("rock", PROJECTIONS, 1):
+        for k, frame in enumerate(frames):
+            tagged(tmp_path / f"{word}_{k}.tif", frame, k + 1, (65010, "s", 0, f"AcquireTime:{time_s:f}", False))
+    assert "exposure of 1 s, but their darks of 0.1 s" in Read(tmp_path, **RANGE).notes
+
+
+@pytest.mark.parametrize("name", ["pixel_mask", "pixel_mask_2", "detectorSpecific/pixel_mask"])
+@pytest.mark.parametrize("dtype", ["u2", "f4"])
+def test_bad_pixels_are_marked_in_the_darks_alone_and_stay_so_in_an_export(h5, name, dtype):
+    read = Read(nxtomo(h5, data=STACK.astype(dtype), y_flipped=True, **{name: MASK}))
+    marked = np.where(BAD, 65535 if dtype == "u2" else np.nan, DARKS)[:, ::-1]
+    np.testing.assert_array_equal(read.darks, marked)
+    assert np.array_equal(read.projections, PROJECTIONS[:, ::-1]) and np.array_equal(read.flats, FLATS[:, ::-1])
+    with open_scan(h5, Choices()) as scan:
+        write_dxchange(scan, export := h5.with_name("export.h5"))
+    np.testing.assert_array_equal(Read(export).darks, marked)
+
+
+def test_a_mask_that_the_detector_has_applied_changes_nothing(h5):
+    assert Read(nxtomo(h5, pixel_mask=MASK, pixel_mask_applied=True)).is_the_scan()
+
+
+@pytest.mark.parametrize(
+    ("field", "choices"),
+    [
+        ({"pixel_mask": np.ones((16, 5, 7))}, {}),
+        ({"pixel_mask": MASK}, {"reused": frozenset(["darks"])}),
+        ({"data_offset": np.arange(16)}, {}),
+        ({"count_time": (np.ones(16), "ticks")}, {}),
+    ],
+)
+def test_a_record_that_cannot_be_used_is_named(h5, field, choices):
+    notes = Read(nxtomo(h5, **field), **choices).settings.notes
+    assert any(next(iter(field)) in note and "not used" in note for note in notes)
+
+
+@pytest.mark.parametrize("name", ["data_offset", "offset"])
+def test_an_offset_stands_in_for_darks_and_cancels_out_with_them(h5, name):
+    def with_offset(**changes):
+        with h5py.File(nxtomo(h5, angles=(ANGLES, "deg"), **changes), "a") as file:
+            file["entry0000/data/data"], file[f"entry0000/data/{name}"] = file[f"{DETECTOR}/data"], -95.0
+            file["entry0000/data"].attrs["NX_class"] = "NXdata"
+        return Read(h5)
+
+    assert with_offset().is_the_scan()
+    assert np.array_equal(with_offset(data=STACK[2:], image_key=KEYS[2:]).darks, np.full((1, 5, 7), 95))
+
+
+def test_flats_that_are_stored_on_another_scale_get_that_of_the_projections(h5):
+    flats = {"beam/data": FLATS * 2 + 7, "beam/data_offset": -207, "beam/data_scaling_factor": 0.5}
+    other = write_hdf5(h5.with_name("flats.h5"), flats)
+    assert Read(nxtomo(h5, data_offset=-100), flats=str(other)).is_the_scan()
+
+
+@pytest.mark.parametrize(("orientation", "rows", "columns"), [(1, 1, 1), (2, 1, -1), (3, -1, -1), (4, -1, 1)])
+def test_a_tiffs_orientation_is_undone(tmp_path, orientation, rows, columns):
+    for name, frames, way in ("rock", PROJECTIONS, orientation), ("darks", DARKS, None), ("flats", FLATS, 1):
+        stored = frames if way == 1 else frames[:, ::rows, ::columns]
+        tifffile.imwrite(tmp_path / f"{name}.tif", stored, extratags=[(274, "H", 1, way, False)] * bool(way))
+    read = Read(tmp_path, **RANGE)
+    assert read.is_the_scan() and ("flipped back" in read.notes) == (orientation > 1)
+
+
+def test_a_tiff_that_is_turned_is_refused_unless_it_is_wanted_as_stored(tmp_path):
+    tifffile.imwrite(stack := tmp_path / "rock.tif", PROJECTIONS, extratags=[(274, "H", 1, 6, False)])
+    with pytest.raises(Problem, match=r"orientation 6.*--as-stored"):
+        Read(stack, flat_value=3000, **RANGE)
+    assert np.array_equal(Read(stack, flat_value=3000, as_stored=True, **RANGE).projections, PROJECTIONS)
+
+
+@pytest.mark.parametrize("first", ["data_white_pre", "data_white"])
+def test_flats_from_before_and_after_are_both_used_in_that_order(h5, first):
+    read = Read(dxchange(h5, **{"data_white": None, first: FLATS[:1], "data_white_post": FLATS[1:]}), closing_flats=1)
+    assert read.is_the_scan() and read.settings.closing_flats == 1
+
+
+@pytest.mark.parametrize("where", ["/2.1/rot,/10.1/rot", "/*.1/rot", "{}::/*.1/rot"])
+def test_each_part_of_a_scan_may_have_its_own_angles(h5, where):
+    parts = {"2.1/camera": PROJECTIONS[:5], "10.1/camera": PROJECTIONS[5:], "10.1/rot": (ANGLES[5:], "deg")}
+    write_hdf5(h5, parts | {"2.1/rot": (ANGLES[:5], "deg"), "a/one": FLATS[:1], "b/two": FLATS[1:], "dark": DARKS})
+    choices = {"projections": "/2.1/camera,/10.1/camera", "flats": "/a/one,/b/two", "darks": "/dark"}
+    assert Read(h5, angles=where.format(h5), **choices).is_the_scan()
+    write_hdf5(h5, parts | {"2.1/rot": (ANGLES[:6], "deg"), "a/one": FLATS[:1], "b/two": FLATS[1:], "dark": DARKS})
+    with pytest.raises(Problem, match=r"has 6 angles, but /2\.1/camera has 5 frames"):
+        Read(h5, angles=where.format(h5), stopped_early=True, **choices)
+
+
+def log(name, values, times_ms, unit="ms", start="2027-01-07T10:00:00Z"):
+    def write(file):
+        file[f"{name}/value"], file[f"{name}/time"] = values, times_ms
+        file[f"{name}/value"].attrs["units"] = "degrees"
+        file[f"{name}/time"].attrs.update(units=unit, start=start)
+
+    return write
+
+
+def test_logs_that_have_only_the_changes_hold_until_the_next(h5):
+    taken = 1000 + 10 * np.arange(-1, 16)
+    logs = [
+        log("entry/instrument/orca/data", STACK[np.r_[0, 0:16]], taken),
+        log("entry/instrument/orca/image_key", [2, 1, 0], [-0.005, 0.015, 0.035], "s", "2027-01-07T11:00:01+01:00"),
+        log("entry/instrument/motor", ANGLES, np.r_[0, taken[6:] - 3]),
+    ]
+    with h5py.File(h5, "w") as file:
+        for write in logs:
+            write(file)
+    read = Read(h5, projections="/entry/instrument/orca/data", angles="/entry/instrument/motor")
+    assert read.is_the_scan() and "marked invalid are left out: 0." in read.notes
+
+
+def test_background_frames_are_left_out(h5):
+    order = np.r_[0:4, 0, 4:16]
+    keys = np.r_[KEYS[:4], 4, KEYS[4:]]
+    read = Read(nxtomo(h5, data=STACK[order], image_key=keys, angles=(STACK_ANGLES[order], "deg")))
+    assert read.is_the_scan() and "background are left out: 4." in read.notes

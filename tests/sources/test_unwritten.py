@@ -1,7 +1,6 @@
 """What HDF5 makes up for a part that is missing, or was never written, does not pass for the scan's."""
 
 import ctypes
-from unittest.mock import Mock
 
 import h5py
 import numpy as np
@@ -159,7 +158,7 @@ def test_only_the_wanted_frames_are_searched_for_a_fill_value(h5, monkeypatch):
     asked, read = set(), DatasetStack.read
     monkeypatch.setattr(DatasetStack, "read", lambda stack, index, rows: asked.add(index) or read(stack, index, rows))
     with h5py.File(h5) as file:
-        assert all(frames_of(file["exchange/data"], Mock(), [7]))
+        assert all(frames_of(file["exchange/data"], Hdf5Files(), [7]))
     assert asked == {7}
 
 

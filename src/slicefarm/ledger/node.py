@@ -3,6 +3,7 @@
 import asyncio
 import functools
 from pathlib import Path
+from typing import Protocol
 
 import msgspec
 from aiohttp import web
@@ -14,12 +15,12 @@ from slicefarm.ledger.joining import keep_stamped, wait_for_company
 from slicefarm.ledger.merging import Merger
 from slicefarm.ledger.permissions import require_permitted
 from slicefarm.ledger.places import PLACES_CALL, Places, places_of
-from slicefarm.ledger.protocol import MAX_BYTES, Reply, Request
+from slicefarm.ledger.protocol import MAX_BYTES, Reply, Request, Status
 from slicefarm.ledger.remembering import remembering
 from slicefarm.ledger.sqlite import SqliteLedger
-from slicefarm.ledger.vetting import Vetter
+from slicefarm.ledger.vetting import BackEnd, Vetter
 from slicefarm.model.changes import Changes
-from slicefarm.model.config import ClusterConfig, node_named
+from slicefarm.model.config import ClusterConfig, LedgerNode, node_named
 from slicefarm.model.errors import unavailable
 from slicefarm.model.roles import Role
 from slicefarm.net.expiry import Expiry
@@ -33,10 +34,23 @@ _GATHER_S = 0.01
 """While frames come quickly, writes to etcd are at least so far apart. Each costs it about 12 ms of CPU."""
 
 
+class Served(BackEnd, Protocol):
+    def routes(self) -> list[web.RouteDef]: ...
+
+    async def status(self, is_fresh: bool = False) -> Status: ...
+
+    async def backup(self) -> dict[str, bytes]: ...
+
+    async def run(self) -> None: ...
+
+
 async def run_ledger(config: ClusterConfig, name: str) -> None:
     """Runs until cancelled."""
     node = node_named(config.ledgers, name)
-    back_end = Launcher(config, node) if config.uses_etcd else SqliteLedger(Path(node.data_dir))
+    await serve_ledger(config, node, Launcher(config, node) if config.uses_etcd else SqliteLedger(Path(node.data_dir)))
+
+
+async def serve_ledger(config: ClusterConfig, node: LedgerNode, back_end: Served) -> None:
     expiry, handshake, coordinator_called = Expiry(node, config.authority), Handshake(), asyncio.Event()
     vetter, places = Vetter(config, back_end), Places(set())
     merger = Merger(vetter.apply, config.ledgers.index(node), _GATHER_S if config.uses_etcd else 0)
@@ -47,7 +61,9 @@ async def run_ledger(config: ClusterConfig, name: str) -> None:
             coordinator_called.set()
         request.txn.checked_size()
         if request.replicated and not config.uses_etcd:
-            raise unavailable(f"The configuration of {name} lists one ledger, and that of {request.caller} several.")
+            raise unavailable(
+                f"The configuration of {node.name} lists one ledger, and that of {request.caller} several."
+            )
         return await merger.apply(request)
 
     async def answer(caller: Role, path: str, message: msgspec.Raw) -> Reply | Places | None:

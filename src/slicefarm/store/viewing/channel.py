@@ -31,10 +31,7 @@ class Channel:
         self._full_since = math.inf
         self._started: subprocess.Popen[bytes] | None = None
         with self._open() as far:
-            self._forked = os.fork()
-            if not self._forked:
-                self._near.close()
-                be_parent(*self._settings, far)
+            self._fork_parent(far)
 
     async def wait_for_room(self) -> None:
         """For as long as the viewing process takes what came before."""
@@ -58,6 +55,12 @@ class Channel:
         self._room = select.poll()
         self._room.register(self._near, select.POLLOUT)
         return far
+
+    def _fork_parent(self, far: socket.socket) -> None:
+        self._forked = os.fork()
+        if not self._forked:
+            self._near.close()
+            be_parent(*self._settings, far)
 
     def _replace_parent(self) -> None:
         """By a new interpreter, since a store that has threads cannot fork safely."""

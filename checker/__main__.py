@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import enum
+import os
 import pprint
+import re
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -32,6 +34,7 @@ from checker.series import ALL_KINDS as ALL_SERIES_KINDS
 from checker.series import KINDS as SERIES_KINDS
 from checker.series import run_series
 from checker.shares import SHARES_LAYOUT, run_shares
+from checker.sim import launch
 from checker.workload.client import Access, Client, connect
 from slicefarm.net.event_loop import run_loop
 
@@ -58,6 +61,7 @@ class Scarce(enum.StrEnum):
 
 Out = Annotated[Path, typer.Option(help="Where histories and logs are kept.")]
 Kinds = Annotated[str, typer.Option(help="The kinds of fault to draw from, separated by commas.")]
+Scenario = Annotated[str, typer.Option(metavar="MODULE:FUNCTION", help="What to simulate.")]
 RESULTS = Path("build/checker")
 ALL_KINDS = ",".join(KINDS)
 app = typer.Typer(
@@ -189,6 +193,32 @@ def lab(
         run_loop(
             (run_series if series else run_in_lab)(seed, plan, Cluster(plan.layout, scratch, out, private), history)
         )
+
+
+@app.command()
+def simulate(
+    seeds: Annotated[str, typer.Option(metavar="A:B", help="From A up to B, which is left out.")] = "0:20",
+    jobs: Annotated[int, typer.Option(min=1, help="Seeds at once, on a core each.")] = len(os.sched_getaffinity(0)),
+    scenario: Scenario = launch.SCENARIO,
+    log: Annotated[bool, typer.Option(help="Show all that the nodes log, on standard error.")] = False,
+) -> None:
+    """Run and judge a simulated cluster, once for each seed. Failures tell their stories on standard error."""
+    if not (bounds := re.fullmatch(r"([0-9]+):([0-9]+)", seeds)) or int(bounds[1]) >= int(bounds[2]):
+        raise typer.BadParameter("Give the first seed and the one after the last, as in 0:100.", param_hint="--seeds")
+    has_failed = False
+    for outcome in launch.simulate(range(int(bounds[1]), int(bounds[2])), scenario, jobs=jobs, logs=log):
+        typer.echo(outcome.line)
+        if outcome.failures:
+            has_failed = True
+            typer.echo(outcome.told(), err=True)
+    raise typer.Exit(has_failed)
+
+
+@app.command()
+def diverge(seed: int, scenario: Scenario = launch.SCENARIO) -> None:
+    """Simulate a seed twice, and show the first event in which the runs differ."""
+    typer.echo((difference := launch.first_difference(seed, scenario)) or "The two runs are the same.")
+    raise typer.Exit(bool(difference))
 
 
 @contextlib.contextmanager

@@ -1,0 +1,88 @@
+"""Running seeds from an ordinary program."""
+
+import os
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+SCENARIO = "checker.sim.smoke:one_scan"
+_ROOT = Path(__file__).parents[2]
+_MEMORY = Path("/dev/shm")
+_STORY_LINES = 40
+_STEADY = {"PYTHONHASHSEED": "0", "OPENBLAS_NUM_THREADS": "1", "TZ": "UTC", "PYTHONASYNCIODEBUG": ""}
+
+
+class Job(msgspec.Struct):
+    scenario: str
+    """`module:function`, an async one."""
+    arguments: dict[str, Any]
+    seeds: list[int]
+    jobs: int
+    folder: str
+    logs: bool
+    traces: str | None
+    """A folder for each seed's trace."""
+
+
+class Outcome(msgspec.Struct):
+    seed: int
+    digest: str
+    """Of every byte that crossed the network and when it did, and of the story."""
+    simulated_s: float
+    cpu_s: float
+    failures: list[str]
+    story: list[str]
+
+    @property
+    def line(self) -> str:
+        return f"seed {self.seed} {'FAILED' if self.failures else 'ok'} {self.digest}"
+
+    def told(self) -> str:
+        """The end of its story, and its first failures."""
+        return "\n".join([self.line, *self.story[-_STORY_LINES:], "", *self.failures[:3]])
+
+
+def simulate(
+    seeds: Iterable[int],
+    scenario: str = SCENARIO,
+    arguments: Mapping[str, Any] = {},
+    jobs: int = 1,
+    logs: bool = False,
+    traces: Path | None = None,
+) -> Iterator[Outcome]:
+    """In the order of the seeds. With `logs`, all that the nodes log goes to standard error."""
+    place = os.environ.get("TMPDIR") or (_MEMORY if os.access(_MEMORY, os.W_OK) else None)
+    with tempfile.TemporaryDirectory(prefix="slicefarm-sim-", dir=place) as folder:
+        job = Job(scenario, dict(arguments), list(seeds), jobs, folder, logs, str(traces.resolve()) if traces else None)
+        command, environment = [sys.executable, "-m", "checker.sim"], os.environ | _STEADY
+        with subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, cwd=_ROOT, env=environment
+        ) as child:
+            assert child.stdin and child.stdout
+            try:
+                with child.stdin:
+                    child.stdin.write(msgspec.json.encode(job))
+                yield from (msgspec.json.decode(line, type=Outcome) for line in child.stdout)
+            except BaseException:
+                child.terminate()
+                raise
+        if child.returncode:
+            raise RuntimeError(f"The simulator has ended with status {child.returncode}.")
+
+
+def first_difference(seed: int, scenario: str = SCENARIO) -> str | None:
+    """Runs the seed twice, and shows where the two traces part."""
+    with tempfile.TemporaryDirectory() as one, tempfile.TemporaryDirectory() as other:
+        for folder in (one, other):
+            list(simulate([seed], scenario, traces=Path(folder)))
+        first, second = (Path(folder, str(seed)).read_text().splitlines() for folder in (one, other))
+    for number, pair in enumerate(zip([*first, "The end."], [*second, "The end."], strict=False)):
+        if pair[0] != pair[1]:
+            before = [line[:200] for line in first[max(0, number - 5) : number]]
+            return "\n".join([*before, f"One run:   {pair[0]}", f"The other: {pair[1]}"])
+    return None

@@ -64,8 +64,8 @@ def true_lists(history: History) -> Iterator[str]:
         if len(listed) < len(call.listed):
             yield f"{cite(call)} has a scan twice"
         for story, asked_s, doomed_s in scans:
-            name = story.declared.scan
-            if name in listed and (story.gone_s < call.start_s or asked_s > call.end_s):
+            name, is_volume, _ = story.declared.scan.partition("/volumes/")  # A list has only its series.
+            if name in listed and not is_volume and (story.gone_s < call.start_s or asked_s > call.end_s):
                 yield f"{cite(call)} has {name}, which did not exist then"
             exists = story.accepted_s < call.start_s and call.end_s < doomed_s
             if exists and name not in listed and not call.more and group in ("", group_of(name)):

@@ -19,7 +19,7 @@ from typing import Any, NoReturn
 
 import msgspec
 
-from checker.sim import stand_ins, system
+from checker.sim import disks, stand_ins, system
 from checker.sim.kernel import Process, kernel
 from checker.sim.launch import Job, Outcome
 from checker.sim.network import network
@@ -46,7 +46,9 @@ def _run_seeds(job: Job) -> None:
     answers = os.fdopen(os.dup(1), "wb", buffering=0)
     os.dup2(2, 1)
     system.install()
+    disks.install()
     stand_ins.install()
+    disks.install_in_product()
     scenario = functools.partial(pkgutil.resolve_name(job.scenario), **job.arguments)
     system.hash_without_addresses()
     waiting, running, ended, told = list(enumerate(job.seeds))[::-1], dict[int, int](), dict[int, bytes](), 0

@@ -10,7 +10,7 @@ from typing import Any
 
 import msgspec
 
-SCENARIO = "checker.sim.smoke:one_scan"
+SCENARIO = "checker.sim.scenario:run"
 _ROOT = Path(__file__).parents[2]
 _MEMORY = Path("/dev/shm")
 _STORY_LINES = 40

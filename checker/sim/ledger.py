@@ -42,7 +42,7 @@ from slicefarm.net.loops import run_together
 _ELECTION_S, _JOINING_S = (0.5, 1.0), (0.1, 1.0)
 _SYNC_S, _SLOW_SYNCS, _SLOW_SYNC_S = (0.0005, 0.004), 0.005, 0.1
 _GIVING_UP_S, _LOOK_AGAIN_S, _HEED_EVERY_S = 2.0, 0.05, 1.0
-_COPY_FILE = "copy"
+COPY_FILE = "copy"
 
 
 class Contents:
@@ -142,7 +142,7 @@ class Member:
 
     async def run(self) -> None:
         await asyncio.sleep(self._quorum.chance.uniform(*_JOINING_S))
-        self.has_copy = await asyncio.to_thread((self._folder / _COPY_FILE).exists)
+        self.has_copy = await asyncio.to_thread((self._folder / COPY_FILE).exists)
         self._quorum.join(self)
         await run_together(self._commits.run(), self._keep_folder())
 
@@ -151,7 +151,7 @@ class Member:
         while True:
             with contextlib.suppress(OSError):
                 if self._has_joined() and not self.has_copy:
-                    await asyncio.to_thread(write_file, self._folder / _COPY_FILE, True)
+                    await asyncio.to_thread(write_file, self._folder / COPY_FILE, True)
                     self.has_copy = True
                 if self._quorum.serves(self) and self.has_copy and await asyncio.to_thread(accepted.exists):
                     self._quorum.contents.accept_loss()

@@ -47,7 +47,7 @@ class Scan:
 
     @property
     def detector_rows(self) -> int:
-        return int(self.frames["projections/0"].shape[0])
+        return int(self.frames["darks/0"].shape[0])
 
     @property
     def rows(self) -> int:
@@ -56,7 +56,7 @@ class Scan:
 
     @property
     def columns(self) -> int:
-        return int(self.frames["projections/0"].shape[1])
+        return int(self.frames["darks/0"].shape[1])
 
     @property
     def updates(self) -> float:
@@ -66,7 +66,7 @@ class Scan:
         return {
             "rows": self.detector_rows,
             "columns": self.columns,
-            "dtype": self.frames["projections/0"].dtype.name,
+            "dtype": self.frames["darks/0"].dtype.name,
             "angles_deg": self.angles_deg,
             "flats": len(stack(self.frames, "flats")),
             "darks": len(stack(self.frames, "darks")),

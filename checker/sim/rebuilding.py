@@ -1,0 +1,61 @@
+"""Losing every ledger member while scans are unfinished, and restoring the ledger as docs/backup.md says."""
+
+import asyncio
+import contextlib
+import copy
+import random
+
+from checker.history import Fault
+from checker.sim.kernel import kernel
+from checker.sim.ledger import COPY_FILE, Contents
+from checker.sim.rig import Rig
+from checker.sim.work import Work
+from checker.workload.client import Client
+from checker.workload.detector import Detector
+from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE
+
+
+async def back_up(rig: Rig, after_s: float) -> Contents:
+    await asyncio.sleep(after_s)
+    return copy.deepcopy(rig.quorum.contents)
+
+
+async def lose_and_rebuild(rig: Rig, client: Client, work: Work, backup: Contents, rng: random.Random) -> None:
+    """No client is at work from the loss until the rebuild, and no status is asked for while counts may fall."""
+    detectors = [work.detector_for(work.some_scan("rebuilt")) for _ in range(rng.randint(1, 3))]
+    withheld = {it: rng.sample(list(it.scan.frames), rng.choice([0, 1, 3])) for it in detectors}
+    await asyncio.gather(*(detector.send_all_but(frames) for detector, frames in withheld.items()))
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(rng.choice([0, 0.1, 1]) * rng.random()):
+            await _keep_listing(client, detectors, rng)
+    start_s = client.history.now_s()
+    _lose_the_ledger(rig, backup if rng.random() < 0.5 else None, has_power=rng.random() < 0.5)
+    async with rig.client() as operator:
+        if (rebuilt := await operator.rebuild()).lacking or rebuilt.left or rebuilt.renamed:
+            kernel.fail(f"The rebuild is not whole: {rebuilt}")
+        names = [node.name for node in rig.joined]
+        client.history.add(Fault(kind="rebuild", roles=[], nodes=names, start_s=start_s, end_s=client.history.now_s()))
+        await asyncio.gather(*(detector.stream(frames, untidy=True) for detector, frames in withheld.items()))
+        await asyncio.gather(*(operator.wait(detector.scan.name) for detector in detectors))
+    await asyncio.gather(*(detector.contest() for detector in detectors))
+
+
+async def _keep_listing(client: Client, detectors: list[Detector], rng: random.Random) -> None:
+    while True:
+        await client.publications(rng.choice(client.endpoints), rng.choice(detectors).scan.name, after=0)
+        await asyncio.sleep(rng.expovariate(20))
+
+
+def _lose_the_ledger(rig: Rig, backup: Contents | None, has_power: bool) -> None:
+    kernel.note(f"FAULT The ledger is lost, and {len(backup.values) if backup else 0} keys are restored.")
+    for node in rig.joined:
+        rig.kill(node.name)
+    for disk in () if has_power else (rig.archive, *rig.disks.values()):
+        disk.cut_power()
+    for disk in rig.disks.values():
+        (disk.root / "ledger-mark").unlink(missing_ok=True)
+    for member in rig.role("ledger"):
+        rig.disks[member.name].put_back({COPY_FILE: b""} if backup else {})
+    (rig.disks[member.name].root / ACCEPT_LOSS_FILE).touch()
+    rig.quorum.contents = backup or Contents()
+    rig.start()

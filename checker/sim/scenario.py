@@ -1,0 +1,75 @@
+"""One seed's run: work under faults, then time to finish and to repair, and then the judge."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Collection
+
+from checker.history import History
+from checker.judge import judge
+from checker.lab.inspection import settled_audit
+from checker.series import judge_series
+from checker.sim.faults import Saboteur
+from checker.sim.kernel import kernel
+from checker.sim.plan import TARGETS, WORK, Plan, draw_plan
+from checker.sim.rebuilding import back_up, lose_and_rebuild
+from checker.sim.rig import Rig
+from checker.sim.work import Work
+from checker.workload import series
+from checker.workload.client import Client
+from checker.workload.mix import FINISH_WITHIN_S
+
+_FAULTS_WITHIN_S = 300
+
+
+async def run(faults: Collection[str] = TARGETS, work: Collection[str] = WORK) -> None:
+    """The seed picks among those kinds."""
+    plan = draw_plan(kernel.chance("plan"), faults, work)
+    kernel.note(plan.summary)
+    async with (rig := Rig(plan.layout)).running(history := History()) as client:
+        clients = Work(rig, client, kernel.chance("work"))
+        saboteur, rng = Saboteur(rig, client), kernel.chance("rebuild")
+        backup = asyncio.create_task(back_up(rig, rng.uniform(0, plan.busy_s)))
+        try:
+            await _work_under_faults(plan, saboteur, clients)
+            await _settle(rig, client, saboteur, clients)
+            if "rebuild" in plan.work:
+                async with asyncio.timeout(2 * FINISH_WITHIN_S):
+                    await lose_and_rebuild(rig, client, clients, await backup, rng)
+                await _settle(rig, client, saboteur, clients)
+        except TimeoutError:
+            kernel.fail("The clients have not finished, although the faults have healed.")
+    history.entries += await clients.references()
+    for promise, evidence in (judge_series if clients.series else judge)(history).items():
+        kernel.fail(f"{promise} is broken {len(evidence)} times: {evidence[0]}")
+
+
+async def _work_under_faults(plan: Plan, saboteur: Saboteur, work: Work) -> None:
+    over = asyncio.Event()
+    async with asyncio.timeout(_FAULTS_WITHIN_S) as limit, asyncio.TaskGroup() as group:
+        if plan.steps and (lone := plan.steps[0]).lone:
+            group.create_task(_for(lone.for_s + 1, (await work.probes())()))
+        group.create_task(work.run(plan.work, over))
+        await asyncio.gather(saboteur.run(plan.steps), asyncio.sleep(plan.busy_s))
+        over.set()
+        limit.reschedule(asyncio.get_running_loop().time() + FINISH_WITHIN_S)
+    kernel.note("The clients have finished.")
+
+
+async def _settle(rig: Rig, client: Client, saboteur: Saboteur, work: Work) -> None:
+    history = client.history
+    async with asyncio.timeout(FINISH_WITHIN_S):
+        await work.read_back()
+    await rig.wait_for_repair(client, saboteur.damaged, tidy=True)
+    if work.series:
+        async with rig.client() as operator:
+            history.add(await settled_audit(rig, client, work.series.blobs, (await operator.recipe(series.NAME)).id))
+    else:
+        history.add(await settled_audit(rig, client))
+    async with asyncio.timeout(FINISH_WITHIN_S):
+        await work.read_frames()  # Only now, since a read would mend the damage that scrubbing has to find.
+
+
+async def _for(seconds: float, endless: Awaitable[object]) -> None:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(seconds):
+            await endless

@@ -1,5 +1,5 @@
 """A whole cluster in one process, from a seed. See docs/checker.md.
 
 The simulator takes the place of the operating system: its clock, threads, chance, sockets and disks. The nodes run on
-it unchanged. Only `launch` may be imported by an ordinary program.
+it unchanged. An ordinary program starts it through `launch`.
 """

@@ -12,7 +12,8 @@ import msgspec
 
 SCENARIO = "checker.sim.scenario:run"
 _ROOT = Path(__file__).parents[2]
-_MEMORY = Path("/dev/shm")
+_MEMORY = "/dev/shm"
+"""The disks need a file system that never uses an inode twice."""
 _STORY_LINES = 40
 _STEADY = {"PYTHONHASHSEED": "0", "OPENBLAS_NUM_THREADS": "1", "TZ": "UTC", "PYTHONASYNCIODEBUG": ""}
 
@@ -56,8 +57,7 @@ def simulate(
     traces: Path | None = None,
 ) -> Iterator[Outcome]:
     """In the order of the seeds. With `logs`, all that the nodes log goes to standard error."""
-    place = os.environ.get("TMPDIR") or (_MEMORY if os.access(_MEMORY, os.W_OK) else None)
-    with tempfile.TemporaryDirectory(prefix="slicefarm-sim-", dir=place) as folder:
+    with tempfile.TemporaryDirectory(prefix="slicefarm-sim-", dir=_MEMORY) as folder:
         job = Job(scenario, dict(arguments), list(seeds), jobs, folder, logs, str(traces.resolve()) if traces else None)
         command, environment = [sys.executable, "-m", "checker.sim"], os.environ | _STEADY
         with subprocess.Popen(

@@ -6,6 +6,7 @@ import importlib
 import os
 import pickle
 import pkgutil
+import time
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -55,10 +56,11 @@ def _install_in_engine() -> None:
 
 
 def _install_in_nodes() -> None:
+    from slicefarm.coordinator.api import openapi
     from slicefarm.ledger import places
     from slicefarm.store.measuring import heartbeat
     from slicefarm.store.viewing.channel import Channel
-    from slicefarm.worker import spilling
+    from slicefarm.worker import computing, spilling
     from slicefarm.worker.computing import Computer
     from slicefarm.worker.pieces import LocalSums
 
@@ -77,6 +79,8 @@ def _install_in_nodes() -> None:
 
     replace(LocalSums, add=add, close=close)
     replace(Computer, _probe_samples_per_s=probe)
+    replace(computing, _burn_until=lambda deadline: kernel.thread.compute(max(0, deadline - time.monotonic())))
+    replace(openapi, describe=lambda _: {})  # It would take longer than all the rest of a coordinator's start.
     replace(spilling, scratch_bytes=lambda *_: 0)
     replace(heartbeat, thread_runnable_s=lambda: kernel.thread.cpu_s)
     replace(places, _network_cards=lambda: [kernel.process.machine.name])

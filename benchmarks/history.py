@@ -23,9 +23,10 @@ from benchmarks.bare_cluster import BareCluster, bare_cluster
 from benchmarks.flags import chosen, flag, parser_for, run
 from checker.lab.copies import StoredCopy
 from slicefarm import engine
-from slicefarm.blobs.format import pack_blocks
+from slicefarm.blobs.bands import pack_frame, row_shape
 from slicefarm.blobs.manifests import pack_manifest
 from slicefarm.blobs.protocol import summary_of
+from slicefarm.blobs.slices import pack_slice
 from slicefarm.client import AsyncClient
 from slicefarm.client.access import operator_access
 from slicefarm.coordinator.core.indexes import Indexes
@@ -38,7 +39,7 @@ from slicefarm.local.plan import LocalPlan
 from slicefarm.model.api import ClusterStatus
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import Header, Record, blob_name, digest_of
-from slicefarm.model.scan import FRAME_KINDS, slot
+from slicefarm.model.scan import FRAME_KINDS, ScanSettings, slot
 from slicefarm.sources.synthetic import synthetic_settings
 
 _HOLDERS = ("store-0", "store-1")
@@ -67,14 +68,23 @@ class Figures(msgspec.Struct):
         return "\n".join(f"{what}: {value:.2f}" for what, value in self.values.items())
 
 
+def _write_blobs(folder: Path, settings: ScanSettings) -> dict[str, Record]:
+    """They must be sound, or the stores' scrubbing finds every scan lost."""
+    pixels = np.ones((settings.rows, settings.columns), np.uint16).tobytes()
+    records = dict.fromkeys(settings.frame_slots(), Record(digest_of(pixels), _HOLDERS))
+    for name in (blob_name(place, record.digest) for place, record in records.items()):
+        (folder / name).write_bytes(pack_frame(name, pixels, row_shape(settings)))
+    for row in range(settings.rows):
+        packed = pack_slice(place := slot("slices", row), np.zeros((settings.columns, settings.columns), np.float32))
+        (folder / packed.name).write_bytes(packed.blob)
+        records[place] = Record(packed.digest, _HOLDERS, row + 1)
+    return records
+
+
 async def _fill(cluster: BareCluster, ledger: Ledger, history: History) -> None:
     settings = synthetic_settings(history.rows, 64, history.angles, 2, 1, fps=100, deadline_s=60)
-    sequence = dict.fromkeys(settings.frame_slots(), 0) | {slot("slices", row): row + 1 for row in range(settings.rows)}
-    records = {place: Record(digest_of(place.encode()), _HOLDERS, seq) for place, seq in sequence.items()}
-    originals = list[Path]()
-    for place, record in records.items():
-        originals.append(original := cluster.folder / blob_name(place, record.digest))
-        original.write_bytes(pack_blocks(original.name, place.encode().ljust(64)))
+    records = _write_blobs(cluster.folder, settings)
+    originals = [cluster.folder / blob_name(place, record.digest) for place, record in records.items()]
     scan = Scan("", Header("", "complete", 0, engine.fingerprint(), accepted_at=time.time()), settings, records)
     indexes, puts, status, template = Indexes({}), dict(FORMAT_MARK), scan.status(), scan.header
     for number in range(total := history.archived + history.scans):
@@ -168,7 +178,7 @@ async def _run(cluster: BareCluster, history: History) -> Figures:
         for what, query in (
             ("the newest 50 scans", ""),
             ("a group's newest 50", "/g01"),
-            ("the oldest 50", f"?skip={history.archived + history.scans - 48}"),
+            ("the oldest 50", f"?skip={max(0, history.archived + history.scans - 48)}"),
             ("a group's scans that match an old name", "/g01?match=sample-0000001"),
             ("all scans that match an old name", "?match=sample-0000001"),
             ("all that match another", "?match=sample-0000002"),

@@ -122,7 +122,7 @@ class Figures(msgspec.Struct, frozen=True):
 
     def __str__(self) -> str:
         worst = max(self.observed.scans, key=lambda scan: scan.tail_s)
-        steps = hops.summary(self.timings, worst.last_due_at, worst.tail_s)
+        steps = hops.summary(hops.of_scan(self.timings, worst.last_due_at, worst.tail_s))
         parts = f"Scans: {self.workload}", f"Cluster: {self.cluster}", self.sent, steps, self.observed, self.verdict
         return "\n".join(filter(None, map(str, (*parts, f"Series: {self.series}" if self.series else ""))))
 

@@ -80,7 +80,7 @@ class _Machine:
         async def agree_start() -> float:
             start_at = await self._meeting.meet("ready") + 2 * OPENING_LEAD_S
             last_due_at = start_at + workload.series[0].last_due_s
-            jobs = [meters.keep_sampling(programs, start_at, self._part.samples)]
+            jobs = [meters.keep_sampling(programs, last_due_at, self._part.samples)]
             jobs += [self._fault.strike(layout, self._meeting, programs, last_due_at)]
             if layout.me == layout.observer:
                 jobs += [keep_recording(layout.cluster_file, last_due_at, self._timeline)]

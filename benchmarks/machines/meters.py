@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import time
 
 import msgspec
@@ -10,20 +11,26 @@ import psutil
 from benchmarks.usage import family_cpu_s
 from slicefarm.local.processes import Program
 
-_EVERY_S = 0.5
+_EVERY_S = 0.25
 
 
 class Sample(msgspec.Struct, frozen=True, array_like=True):
     at_s: float
-    """From the start of the first scan."""
+    """From when the first scan's last frame was due."""
     machine_cpu_s: float
     cpu_s: dict[str, float]
     resident_mb: dict[str, int]
     """Both by role."""
+    cores: int
+    stolen_s: float
+    """Core-seconds for which the host ran something else."""
+    disk_wait_s: float
+    """Core-seconds that were idle while a task waited for a disk."""
 
 
-async def keep_sampling(programs: list[Program], start_at: float, samples: list[Sample]) -> None:
+async def keep_sampling(programs: list[Program], last_due_at: float, samples: list[Sample]) -> None:
     processes = {program.name: psutil.Process(program.pid) for program in programs}
+    cores = len(os.sched_getaffinity(0))
     while True:
         machine, cpu_s, resident_mb = psutil.cpu_times(), {}, {}
         for name, process in processes.items():
@@ -32,7 +39,8 @@ async def keep_sampling(programs: list[Program], start_at: float, samples: list[
                 cpu_s[role] = cpu_s.get(role, 0) + family_cpu_s(process)
                 resident_mb[role] = process.memory_info().rss // 10**6
         busy_s = machine.user + machine.nice + machine.system + machine.irq + machine.softirq
-        samples.append(Sample(time.time() - start_at, busy_s, cpu_s, resident_mb))
+        at_s = time.time() - last_due_at
+        samples.append(Sample(at_s, busy_s, cpu_s, resident_mb, cores, machine.steal, machine.iowait))
         await asyncio.sleep(_EVERY_S)
 
 

@@ -94,6 +94,7 @@ showed, its cause, its fix and its test.
 - [engine-cpu](engine-cpu.md): The engine's roofline, and what each change gained.
 - [parts](parts.md): Batches of parts, drafts that outlast a restart, and where the tail of an ordinary scan goes.
 - [sectors-at-full-size](sectors-at-full-size.md): Whether the scaled tails hold on 64 machines.
+- [where-the-time-goes](where-the-time-goes.md): Each step of each recipe on 64 workers, beside its limit, and why the last ones were last.
 - [ten-gigabytes](ten-gigabytes.md): How near separate machines come to a facility at 10 GB/s.
 - [last-frame](last-frame.md): What an ordinary scan waited for after its last frame, and what the link leaves as the floor.
 - [cores-of-a-worker](cores-of-a-worker.md): One core for each 16 rows, in processes and not threads, and what page faults and the interpreter cost a worker.

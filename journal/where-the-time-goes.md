@@ -6,3 +6,75 @@ On one machine, a 21st of the ordinary scan has a tail of 0.86 s. At full size i
 **Which steps hold the other 2 s, are the machines busy or waiting meanwhile, and why are the last workers last?** The answer decides what is made quicker first.
 
 The targets are stated for [the manual's layout](../docs/performance.md#method), so that is the smallest cluster that answers it: three ordinary scans, and one of each slower recipe.
+
+## Method
+
+The code is that of c88c1e2a, with one change: results of a scan that is opened twice were not held back for a second. That wait is a bug of its own.
+The layout has 64 workers and 32 stores of two cores each, TLS, synced virtual disks, and a link that the network caps at 1 GB/s each way. Rounding is at 1e-4. Every slice of every run had the reference's digest.
+
+```sh
+python -m benchmarks.machines.suite ... --cases ordinary ordinary-phase ordinary-interlaced ordinary-rerun ordinary-full-turn ordinary --repeats 1
+python -m benchmarks.machines.suite ... --cases ordinary --repeats 1 --turn-deg 360 --off-middle 900    # a half acquisition
+python -m benchmarks.phases LOGS/CASE-SEED/run.json
+```
+
+Steps are timed by the workers' own logs. The shares of the cores come from each kernel's counters, which are read four times a second.
+The machines are virtual, and their speeds differ fourfold, from 51 to 247 GUPS. Their traffic goes through tunnels, which cost more CPU than a real network would.
+
+**The limit** is derived, for today's engine and rounding on quick cores. It is 0.16 s to bring the last frame to two disks, as measured here in the mean, and then the longer of two things that can overlap:
+the closing work of 16 rows on each of 128 cores, and the bytes that cannot cross the link before the last frame. Those two were measured for one row of each recipe.
+
+## The table
+
+Times are seconds from when the last frame was due. Three figures say when **half** of the workers had ended a step, when **90%** had, and when the **last** one had.
+
+| | Ordinary, run 1 | Run 2 | Run 3 | Full turn | Phase retrieval | Four interlaced passes | Half acquisition |
+|---|---|---|---|---|---|---|---|
+| **Tail** | **3.55** | **4.37** | **3.81** | **6.49** | **11.8** | **9.83** | **42.2** |
+| **The limit** | 0.9 | 0.9 | 0.9 | 1.5 | 0.9 | 7.6 | 30 |
+| Its closing; its link | 0.5; 0.7 | 0.5; 0.7 | 0.5; 0.7 | 0.8; 1.3 | 0.7; 0.6 | 0.8; 7.4 | 3.1; 30 |
+| First look | 2.71 | 2.22 | 1.44 | 2.32 | 5.71 | 2.73 | 3.77 |
+| An acknowledgement: typical; slowest 1% | 0.24; 0.97 | 0.26; 0.99 | 0.27; 0.89 | 0.36; 1.32 | 0.25; 0.87 | 0.26; 1.07 | 0.32; 1.17 |
+| All frames saved | 0.82 | 1.47 | 0.98 | 1.38 | 0.28 | 0.82 | 0.31 |
+| Centre known | 1.21 | 0.98 | 0.66 | 1.11 | 1.02 | 0.85 | -5.5 |
+| Fetched | 0.85, 0.86, 2.71 | 1.46, 1.48, 1.49 | 0.78, 0.81, 0.83 | 0.70, 4.91, 5.51 | 1.38, 5.29, 8.24 | 0.82, 0.85, 7.16 | 14.3, 35.6, 37.5 |
+| Added | 1.20, 1.37, 2.71 | 1.69, 1.89, 2.22 | 1.09, 1.23, 1.51 | 1.27, 5.13, 5.68 | 5.00, 7.69, 9.78 | 1.33, 1.70, 8.04 | 21.7, 36.5, 38.5 |
+| Closed and packed | 2.22, 2.79, 3.28 | 2.65, 3.46, 4.21 | 2.13, 2.89, 3.59 | 3.88, 5.43, 6.24 | 6.50, 9.06, 11.6 | 6.38, 8.20, 9.60 | 36.5, 39.8, 40.4 |
+| Stored | 2.37, 2.84, 3.33 | 2.75, 3.50, 4.25 | 2.19, 2.92, 3.70 | 4.54, 5.58, 6.39 | 7.23, 9.79, 11.6 | 7.75, 8.63, 9.75 | 38.6, 41.1, 42.1 |
+| The long tail, from 90% to the last | 0.49 | 0.75 | 0.78 | 0.81 | 1.83 | 1.12 | 1.02 |
+| Workers' cores up to the 90%: computing | 38% | 30% | 36% | 39% | 25% | 31% | 38% |
+| Sending and receiving, in the tunnels | 14% | 14% | 14% | 15% | 15% | 15% | 15% |
+| Taken by the host | 8% | 11% | 11% | 14% | 11% | 13% | 13% |
+| Waiting. None of it is for a disk | 40% | 45% | 39% | 32% | 50% | 41% | 34% |
+| Stores' cores: working; tunnels; waiting for the disk; idle | 14; 21; 3; 49% | 11; 18; 2; 56% | 12; 20; 3; 52% | 13; 24; 2; 43% | 12; 20; 3; 51% | 11; 27; 2; 46% | 11; 25; 3; 45% |
+| GB after the last frame: fetched; returned | 0.5; 1.6 | Not told from its re-run | 0.6; 1.5 | 1.1; 4.8 | 11.8; 1.9 | 0.8; 8.9 | 7.5; 33.6 |
+| Backups; updates that were repeated | 1; 0.1% | Not told from its re-run | 3; 0.6% | 57; 5% | 33; 16% | 10; 2% | 363; 61% |
+
+A step's last worker may be one that got a backup, and so began late. The re-run after run 2 took 21.9 s, for 18 GB over the link: its limit is 18 s while it fetches its rows again.
+During the ordinary scans, workers computed for 10% of the time, and were idle for 60 to 66%.
+
+## What they waited for, and why the last were last
+
+**An ordinary scan takes four times its limit, in three parts of similar size.**
+
+| Part | Seconds | The machines | So |
+|---|---|---|---|
+| Until the last frames are saved and known | 0.8 to 1.5 | Workers wait. A frame takes 0.25 s typically, but the slowest of the last hundred sets the time. Its steps take 70, 100 and 110 ms in the mean: body, copies, record | Change how they coordinate: send bands before their records, and a late frame elsewhere sooner |
+| Until the median worker has stored its rows | 1.3 to 1.5 | Workers are busy, with only 10 to 20% idle. Closing 32 rows takes them 1.0 to 1.1 s, which is over twice what the limit allows | Give each less to do: close less at the end, and in fewer calls |
+| From the median worker to the last | 1.0 to 1.5 | The others are idle | Spread the work: see the next paragraph |
+
+**The last workers had more work, or were slower, and none had a fault.** Rows are dealt in bundles of 16, so a worker has 16, 32 or 48. With 48, one of its two cores closes two bundles in a row.
+Ten of the twelve last workers in the three runs had 48 rows. The other two had 32, and one of those ran at a third of the usual speed. So deal rows in smaller steps, by each worker's speed at closing.
+
+| Recipe | What holds it up | So |
+|---|---|---|
+| A full turn | The link. 4.8 GB were left at the last frame, of 24.6. Workers that waited for it looked late, and their 57 backups were the last to end | Round by the noise. Back up nobody who only waits for the link |
+| Phase retrieval | The plan gives 74 rows each to fewer than half of the workers, to spare the link their margins. The median one ended its sums 5 s late, while the others idled. Backups then fetched 12 GB more | Cheaper margins, so that all workers can take part; a cheaper sum |
+| Interlaced passes | The link, with 8.9 GB left. It is within a third of its limit, so only fewer bytes help | Round by the noise, and smooth the change between the flats |
+| A half acquisition | The link, with 33.6 GB left. 363 backups then repeated 61% of the updates, and fetched 7.5 GB. **Waiting made more work** | Sectors and rounding by the noise; the same rule for backups |
+
+## Wrong guesses
+
+- The design took most of the 2 s for unequal machines. They explain about a third, and the size of a bundle more of that than their speeds do.
+- The stores were suspected of lacking CPU or disk. They are idle for half of the tail, and wait for their disks for 3% of it.
+- These tails are longer than the 2.5 to 2.8 s of 0.9.0. The two were not timed in turn or on the same machines, and the host took 8 to 15% of the cores here. So this table does not show how much of that the fixes since then have cost.

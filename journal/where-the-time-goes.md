@@ -60,7 +60,7 @@ During the ordinary scans, workers computed for 10% of the time, and were idle f
 | Part | Seconds | The machines | So |
 |---|---|---|---|
 | Until the last frames are saved and known | 0.8 to 1.5 | Workers wait. A frame takes 0.25 s typically, but the slowest of the last hundred sets the time. Its steps take 70, 100 and 110 ms in the mean: body, copies, record | Change how they coordinate: send bands before their records, and a late frame elsewhere sooner |
-| Until the median worker has stored its rows | 1.3 to 1.5 | Workers are busy, with only 10 to 20% idle. Closing 32 rows takes them 1.0 to 1.1 s, which is over twice what the limit allows | Give each less to do: close less at the end, and in fewer calls |
+| Until the median worker has stored its rows | 1.2 to 1.6 | Workers are busy, with only 10 to 20% idle. Closing 32 rows takes them 1.0 to 1.1 s, which is over twice what the limit allows | Give each less to do: close less at the end, and in fewer calls |
 | From the median worker to the last | 1.0 to 1.5 | The others are idle | Spread the work: see the next paragraph |
 
 **The last workers had more work, or were slower, and none had a fault.** Rows are dealt in bundles of 16, so a worker has 16, 32 or 48. With 48, one of its two cores closes two bundles in a row.
@@ -75,6 +75,6 @@ Ten of the twelve last workers in the three runs had 48 rows. The other two had 
 
 ## Wrong guesses
 
-- The design took most of the 2 s for unequal machines. They explain about a third, and the size of a bundle more of that than their speeds do.
+- The design took most of the 2 s for unequal machines. They explain about a third of the tail at most, together with the size of a bundle.
 - The stores were suspected of lacking CPU or disk. They are idle for half of the tail, and wait for their disks for 3% of it.
 - These tails are longer than the 2.5 to 2.8 s of 0.9.0. The two were not timed in turn or on the same machines, and the host took 8 to 15% of the cores here. So this table does not show how much of that the fixes since then have cost.

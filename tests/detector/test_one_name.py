@@ -24,7 +24,7 @@ from slicefarm.sources.files import Choices, open_scan
 from slicefarm.sources.files.assembly import ZEROS_LAST
 from slicefarm.sources.source import read_frame
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
-from tests.system.commands import refusal, slicefarm, succeeds
+from tests.system.commands import refusal, succeeds
 from tests.system.farm import scan_path
 from tests.waiting import eventually
 
@@ -138,7 +138,9 @@ async def test_a_scan_that_0_7_0_began_from_a_folder_of_several_resumes(client, 
     for (kind, index), name in itertools.product(FRAMES, ("oak", "elm")):
         stem = name if kind == "projections" else kind
         tifffile.imwrite(tmp_path / f"{stem}_{index}.tif", read_frame(File(), kind, index))
-    with open_scan(tmp_path, Choices(projections="oak_*", angle_range=(0, 178.8), center=7.5)) as source:
+    with open_scan(
+        tmp_path, Choices(projections="oak_*", flats="flats_*", darks="darks_*", angle_range=(0, 178.8), center=7.5)
+    ) as source:
         settings = await submission.declared_settings(client, scan, source, Reuse())
     notes = tuple(note for note in source.settings.notes if "elm" not in note)
     assert len(notes) == len(source.settings.notes) - 2
@@ -165,8 +167,19 @@ async def test_a_scan_resumes_once_its_neighbours_have_changed(client, scan, clu
         else:
             file.unlink()
     flags = "--projections", "oak_*", "--angle-range", 0, 178.8, "--center", 7.5
-    done = slicefarm("submit", tmp_path, "--cluster", cluster_file, "--scan", scan, *flags)
-    assert (done.returncode, "ash_0.tif" in done.stderr) == (0, bool(neighbour))
+    succeeds(
+        "submit",
+        tmp_path,
+        "--cluster",
+        cluster_file,
+        "--scan",
+        scan,
+        "--flats",
+        "flats_*",
+        "--darks",
+        "darks_*",
+        *flags,
+    )
     assert await held(client, scan) == File().pixels()
 
 

@@ -56,7 +56,10 @@ def test_a_missing_data_file_is_named(tmp_path, gone):
     with pytest.raises(Problem, match=name):
         Read(path, flat_value=1, stopped_early=gone < 3, **RANGE)
     if gone == 3:
-        assert np.array_equal(Read(path, flat_value=1, stopped_early=True, **RANGE).projections, PROJECTIONS[:10])
+        with pytest.raises(Problem, match="ends where 12 projections would"):
+            Read(path, flat_value=1, stopped_early=True, **RANGE)
+        read = Read(path, flat_value=1, stopped_early=True, angle_range=(0, 135))
+        assert np.array_equal(read.projections, PROJECTIONS[:10])
 
 
 def test_a_nexus_file_of_another_definition_has_its_stacks_listed(h5):

@@ -100,21 +100,19 @@ def test_flats_or_angles_that_only_the_other_scan_has_are_refused(tmp_path):
     np.savetxt(tmp_path / "s2_angles.txt", ANGLES)
     with pytest.raises(Problem, match="holds several scans"):
         Read(tmp_path, projections="s1_*", angle_range=(0, 165))
+    named = {"flats": "s2_flat*", "darks": "dark_*"}
     with pytest.raises(Problem, match="may be another scan's"):
-        Read(tmp_path, projections="s1_*", flats="s2_flat*")
-    assert Read(tmp_path, projections="s2_*").is_the_scan()  # The pattern matches its flats too.
+        Read(tmp_path, projections="s1_*", **named)
+    assert Read(
+        tmp_path, projections="s2_*", angles="s2_angles.txt", **named
+    ).is_the_scan()  # It matches the flats too.
 
 
-@pytest.mark.parametrize(
-    ("flats", "other"),
-    [(("flat_before", "flat_after"), "s2_proj"), (("flat_1", "flat_2"), None), (("s0_flat", "s2_flat"), None)],
-)
-def test_flats_from_before_and_after_need_no_flag(tmp_path, flats, other):
+@pytest.mark.parametrize("flats", [("flat_before", "flat_after"), ("flat_2", "flat_3"), ("s0_flat", "s2_flat")])
+def test_flats_from_before_and_after_need_no_flag(tmp_path, flats):
     _scan(tmp_path, ("s1_proj", flats[0], "dark"))
-    _scan(tmp_path, (other, flats[1], None))
-    read = Read(tmp_path, projections="s1_proj_?.tif", angle_range=(0, 135))
-    assert len(read.flats) == 4
-    assert ("All flats are taken as this scan's" in read.notes) == bool(other)
+    _scan(tmp_path, (None, flats[1], None))
+    assert len(Read(tmp_path, projections="s1_proj_?.tif", angle_range=(0, 135)).flats) == 4
 
 
 def test_a_pattern_that_matches_here_and_in_the_scans_folder_is_refused(tmp_path, monkeypatch):
@@ -144,18 +142,15 @@ def test_a_scan_whose_name_extends_anothers_is_another_scan(tmp_path, names, for
     _scan(tmp_path, (None, own[1], None))
     with pytest.raises(Problem, match="holds several scans"):
         Read(tmp_path, **flags)
-    flags["flats"] = f"{own[1]}_*"
+    flags |= {"flats": f"{own[1]}_*", "darks": "dark_*"}
     assert Read(tmp_path, **flags).is_the_scan(slice(10))
     np.savetxt(tmp_path / other[1].replace("flat", "angles.txt"), ANGLES[:10])
     with pytest.raises(Problem, match="may be another scan's"):
         Read(tmp_path, **flags | {"angle_range": None})
-    for file in tmp_path.glob(f"{other[1]}_*"):
-        file.unlink()
-    assert Read(tmp_path, **flags | {"flats": None}).is_the_scan(slice(10))
 
 
 @pytest.mark.parametrize("style", ["%Y-%m-%dT%H-%M-%S", "%Y%m%d_%H%M%S", "%Hh%Mm%Ss", "_%H-%M-%S", "%H:%M:%S"])
-@pytest.mark.parametrize("start", ["2027-01-07T10:20:55", "2027-01-07T23:59:55"])
+@pytest.mark.parametrize("start", ["2027-01-07T10:20:05", "2027-01-07T10:20:45", "2027-01-07T23:59:45"])
 def test_a_clock_in_the_names_numbers_no_scans(tmp_path, style, start):
     for word, frames, at_s in ("dark", DARKS, 0), ("flat", np.tile(FLATS, (2, 1, 1)), 3), ("proj", PROJECTIONS, 9):
         times = [datetime.fromisoformat(start) + timedelta(seconds=at_s + k) for k in range(len(frames))]
@@ -171,7 +166,7 @@ def test_flats_with_a_gap_in_their_numbers_may_be_two_scans(tmp_path):
     tiffs(tmp_path, "flat_{}.tif", FLATS + 1, [100, 101])
     with pytest.raises(Problem, match="holds several scans"):
         Read(tmp_path, projections="s1_*", angle_range=(0, 165))
-    assert Read(tmp_path, projections="s1_*", flats="flat_?.tif", angle_range=(0, 165)).is_the_scan()
+    assert Read(tmp_path, projections="s1_*", flats="flat_?.tif", darks="dark_*", angle_range=(0, 165)).is_the_scan()
 
 
 def test_darks_with_an_afterglow_that_fades_do_not_pass_for_a_sample(tmp_path):
@@ -223,11 +218,14 @@ def test_a_scans_number_before_a_clock_is_no_hour(tmp_path, form):
         ("rod/img", ["rod2/img", "rod3/img"], "flats/img"),
     ],
 )
-def test_one_set_of_flats_serves_scans_whose_files_are_named_alike(tmp_path, own, others, flats):
+def test_one_set_of_flats_serves_several_scans_once_it_is_named(tmp_path, own, others, flats):
     _scan(tmp_path, (own, flats, "dark"))
     for other in others:
         _scan(tmp_path, (other, None, None), 1)
-    assert Read(tmp_path, projections=f"{own}_*", angle_range=(0, 165)).is_the_scan()
+    flags = {"projections": f"{own}_*", "angle_range": (0, 165)}
+    with pytest.raises(Problem, match=r"holds several scans.*--flats 'PATTERN'"):
+        Read(tmp_path, **flags)
+    assert Read(tmp_path, flats=f"{flats}_*", darks="dark_*", **flags).is_the_scan()
 
 
 @pytest.mark.parametrize(
@@ -250,10 +248,10 @@ def test_the_only_set_of_flats_is_refused_if_it_is_named_for_one_of_the_others(t
         Read(tmp_path, projections=f"{own}_[0-9]*", angle_range=(0, 165))
 
 
-def _flats(count, seed, counts=5000, phase=0.0, flicker=0.0):
+def _flats(count, seed, counts=5000, phase=0.0):
     random = np.random.default_rng(seed)
     beam = counts * (1 + 0.1 * np.sin(np.arange(128) / 5 + phase)) * np.ones((count, 8, 1))
-    return random.poisson(beam * random.normal(1, flicker, (count, 1, 1))).astype("u2")
+    return random.poisson(beam).astype("u2")
 
 
 def _two_scans(folder, kind, frames):
@@ -261,7 +259,7 @@ def _two_scans(folder, kind, frames):
         tiffs(folder, f"{name}_{{}}.tif", _flats(12, 0, 2000))
     tiffs(folder, "flat_{}.tif", _flats(2, 0))
     tiffs(folder, f"{kind}_{{}}.tif", frames)
-    return Read(folder, projections="oak_*", angle_range=(0, 165))
+    return Read(folder, projections="oak_*", angle_range=(0, 165), flats="flat_*" if kind == "dark" else None)
 
 
 @pytest.mark.parametrize("counts", [(1, 1), (2, 2), (10, 10), (3, 60)])
@@ -276,12 +274,6 @@ def test_nor_are_their_darks(tmp_path):
         _two_scans(tmp_path, "dark", [*_flats(5, 1, 100), *_flats(5, 2, 130)])
 
 
-@pytest.mark.parametrize(("counts", "flicker"), [(5000, 0), (5000, 0.001), (20, 0)])
-def test_flats_that_were_taken_in_one_go_serve_several_scans(tmp_path, counts, flicker):
-    flats = (_flats(20, 1, counts, flicker=flicker) * np.linspace(1, 0.98, 20)[:, None, None]).astype("u2")
-    assert np.array_equal(_two_scans(tmp_path, "flat", flats).flats, flats)
-
-
 def test_a_scans_number_that_reads_as_the_hour_of_a_clock_keeps_its_flats_apart(tmp_path):
     tiffs(tmp_path, "scan_05-{}.tif", PROJECTIONS, [f"11-{30 + k}_{k:04}" for k in range(12)])
     for start in "05-11-29", "04-11-15":
@@ -290,11 +282,13 @@ def test_a_scans_number_that_reads_as_the_hour_of_a_clock_keeps_its_flats_apart(
         Read(tmp_path, angle_range=(0, 165))
 
 
-def test_a_clock_with_underscores_and_no_date_numbers_no_scans(tmp_path):
+def test_flats_whose_clock_reaches_the_projections_minute_must_be_named(tmp_path):
     tiffs(tmp_path, "{}.tif", PROJECTIONS, [f"proj_{k:04}_t10_21_{10 + k}" for k in range(12)])
     names = [f"flat_{k:04}_t10_{time}" for k, time in enumerate(("20_58", "20_59", "21_00", "21_01"))]
     tiffs(tmp_path, "{}.tif", [*FLATS, *FLATS], names)
-    assert len(Read(tmp_path, angle_range=(0, 165)).flats) == 4
+    with pytest.raises(Problem, match="--flats 'PATTERN'"):  # The 21 might be the scan's number.
+        Read(tmp_path, angle_range=(0, 165))
+    assert len(Read(tmp_path, flats="flat_*", angle_range=(0, 165)).flats) == 4
 
 
 def test_flats_with_two_scans_numbers_and_one_counter_are_not_averaged(tmp_path):
@@ -303,15 +297,6 @@ def test_flats_with_two_scans_numbers_and_one_counter_are_not_averaged(tmp_path)
     tiffs(tmp_path, "flat_s5_{}.tif", _flats(5, 2), range(5, 10))
     with pytest.raises(Problem, match="holds several scans"):
         Read(tmp_path, angle_range=(0, 165))
-
-
-def test_flats_that_are_named_for_rod_serve_it_beside_rod2(tmp_path):
-    for name in "rod", "rod2":
-        tiffs(tmp_path, f"{name}_{{}}.tif", PROJECTIONS)
-    tiffs(tmp_path, "flat_rod_{}.tif", [*FLATS, *FLATS])
-    assert len(Read(tmp_path, projections="rod_*", angle_range=(0, 165)).flats) == 4
-    with pytest.raises(Problem, match="holds several scans"):
-        Read(tmp_path, projections="rod2_*", angle_range=(0, 165))
 
 
 def test_a_few_projections_of_a_round_sample_without_angles_do_not_pass_for_flats(tmp_path):
@@ -366,10 +351,3 @@ def test_another_stacks_number_claims_flats(tmp_path, own, other, flats):
         tifffile.imwrite(tmp_path / f"{name}.tif", frames, photometric="minisblack")
     with pytest.raises(Problem, match="holds several scans"):
         Read(tmp_path, projections=f"proj_{own}*", angle_range=(0, 165))
-
-
-def test_the_counter_of_a_lone_flat_is_no_scans_number(tmp_path):
-    _scan(tmp_path, ("sample2", None, "dark"))
-    _scan(tmp_path, ("sample1", None, None), 1)
-    tifffile.imwrite(tmp_path / "flat_00001.tif", FLATS[0])
-    assert np.array_equal(Read(tmp_path, projections="sample2_*", angle_range=(0, 165)).flats, FLATS[:1])

@@ -225,21 +225,6 @@ def test_a_series_takes_rounded_angles_for_even_steps_after_any_number_of_turns(
     np.testing.assert_allclose(settings.volume(4).angles_deg, true[48:] % 360, atol=0.002)
 
 
-@pytest.mark.parametrize("columns", [96, 400])
-@pytest.mark.parametrize("step", [2, 6])
-@pytest.mark.parametrize("steps", [1, 2])
-def test_the_frames_tell_a_true_first_angle_of_zero_from_one_that_was_never_written(h5, columns, step, steps):
-    def read(true):
-        frames = views(true, np.array([(14, 9, 9), (-10, -16, 5)]) * columns / 96, columns)
-        path = dxchange(h5, data=frames, data_white=None, data_dark=None, theta=(listed, "deg"))
-        return Read(path, flat_value=9000).settings.angles_deg
-
-    listed = np.r_[0, (even := np.arange(steps * step, 180, step))[1:]]
-    assert read(listed) == tuple(listed)
-    with pytest.raises(Problem, match="never written"):
-        read(even)
-
-
 @pytest.mark.parametrize("labels", ["time:y:theta:x", "y:x:time:theta", "time:theta:x:y"])
 def test_the_labels_of_four_axes_are_followed(h5, labels):
     order = ["time", "theta", "y", "x"]

@@ -156,6 +156,19 @@ def test_rounded_or_measured_angles_may_pass_through_zero(count, jitter):
     assert unlikely_fills(angles, np.arange(count), [0.0]) == []
 
 
+@pytest.mark.parametrize("steps", [1, 2, 5])
+def test_a_first_zero_that_the_next_angles_do_not_lead_from_is_used_only_if_the_user_says_so(h5, steps):
+    with pytest.raises(Problem, match=r"angle 0 to projections 0,.*--trust-angles"):
+        Read(dxchange(h5, theta=(angles := np.r_[0, ANGLES[1:] + 15 * steps], "degrees")))
+    assert Read(h5, trust_angles=True).settings.angles_deg == tuple(angles)
+
+
+def test_a_long_first_step_needs_no_flag_if_the_ids_explain_it(h5):
+    came = np.delete(np.arange(12), 1)
+    dxchange(h5, {"defaults/NDArrayUniqueId": came + 1}, data=PROJECTIONS[came], theta=(ANGLES[came], "degrees"))
+    assert Read(h5).is_the_scan(came)
+
+
 def test_a_last_view_at_zero_is_used_if_the_user_says_so(h5):
     with pytest.raises(Problem, match=r"angle 0 to projections 11,.*--trust-angles"):
         Read(dxchange(h5, theta=(angles := np.r_[ANGLES[:11], 0], "degrees")))

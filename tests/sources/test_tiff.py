@@ -91,7 +91,7 @@ def test_two_scans_in_one_folder_are_not_merged(tmp_path):
     tiffs(tiff_folder(tmp_path, ("s1_{}.tif", "flat{}.tif", "dark{}.tif")), "s2_{}.tif", PROJECTIONS + 1)
     with pytest.raises(Problem, match="may be several scans"):
         Read(tmp_path, angle_range=(0, 165))
-    assert Read(tmp_path, projections="s1_*").is_the_scan()
+    assert Read(tmp_path, projections="s1_*", flats="flat*", darks="dark*", angles="angles.txt").is_the_scan()
 
 
 def test_a_missing_file_is_a_lost_frame_and_the_others_keep_their_angles(tmp_path):

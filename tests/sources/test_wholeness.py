@@ -53,6 +53,21 @@ def test_two_stacks_in_one_file_do_not_pass_for_one_scan(tmp_path, writer, secon
         Read(path, **RANGE)
 
 
+@pytest.mark.parametrize("ends", [(0, 178.5), (88.5, -90), (0, 357)])
+@pytest.mark.parametrize("count", [95, 119])
+def test_a_range_is_not_stretched_over_a_scan_that_stopped_early(tmp_path, ends, count):
+    tiffs(tmp_path, "rock_{}.tif", FRAMES[:count])
+    with pytest.raises(Problem, match=f"ends where 120 projections would.*--planned {count}"):
+        Read(tmp_path, angle_range=ends, flat_value=30000)
+    assert Read(tmp_path, angle_range=ends, flat_value=30000, planned=count).settings.angles == count
+
+
+@pytest.mark.parametrize(("last", "count"), [(180, 95), (141, 95), (175, 26), (178.105, 95), (120, 50)])
+def test_a_range_that_suits_its_projections_or_names_no_count_needs_no_flag(tmp_path, last, count):
+    tiffs(tmp_path, "rock_{}.tif", FRAMES[:count])
+    assert Read(tmp_path, angle_range=(0, last), flat_value=30000).settings.angles_deg[-1] == pytest.approx(last)
+
+
 def test_a_scan_that_was_appended_in_blocks_needs_only_its_count(tmp_path):
     for block in np.split(FRAMES, 4):
         tifffile.imwrite(path := tmp_path / "rock.tif", block, append=True)

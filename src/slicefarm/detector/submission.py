@@ -34,7 +34,7 @@ from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind, ScanSet
 from slicefarm.sources.files.assembly import SOURCE_FILE, ZEROS_LAST
 from slicefarm.sources.files.comparison import Guard
 from slicefarm.sources.files.file_scan import FileScan
-from slicefarm.sources.files.neighbours import SHARED, STRAYS
+from slicefarm.sources.files.named_frames import STRAYS
 from slicefarm.sources.source import Pixels, Source, read_frame
 
 log = logging.getLogger(__name__)
@@ -155,7 +155,7 @@ async def _own_settings(client: AsyncClient, source: Source, reuse: Reuse) -> Sc
 
 def _may_differ(note: str) -> bool:
     """0.7.0 did not write the last."""
-    return SHARED in note or note.startswith(STRAYS) or note == ZEROS_LAST
+    return note.startswith(STRAYS) or note == ZEROS_LAST
 
 
 async def vet_frames(client: AsyncClient, source: Source, packed: bool, reuse: Reuse, trust_angles: bool) -> None:

@@ -193,7 +193,7 @@ class Angles:
             raise invalid(f"{angles.name} gives projection {self._written[bad]} the angle {values[bad]:g}. {_ADVICE}")
         if len(values) > 1 and not np.ptp(values):
             raise invalid(f"Every angle in {angles.name} is {values[0]:g}. {_ADVICE}")
-        found[0] = self._without_fills(angles, found[0])
+        self._refuse_fills(angles, found[0])
         return [
             reading for one in found for reading in in_units(one.taken(angles.column, angles.doubt), angles, certain)
         ]
@@ -216,21 +216,15 @@ class Angles:
             covers_all = is_certain or covers_all_frames(angles, is_projection, taken, is_exact)
         return replace(angles, values=of_projections(angles.values, is_projection)) if covers_all else angles, False
 
-    def _without_fills(self, angles: AngleList, reading: Reading) -> Reading:
-        def refusal(places: list[int]) -> str:
-            return (
+    def _refuse_fills(self, angles: AngleList, reading: Reading) -> None:
+        if self._choices.trust_angles or self._choices.window:  # A series must have even steps anyway.
+            return
+        if places := unlikely_fills(reading.degrees, reading.places, angles.fills):
+            raise invalid(
                 f"{angles.name} gives the angle {reading.degrees[reading.places == places[0]][0]:g} to projections "
                 f"{runs(places)}, out of step with the others. An angle that was never written reads so. {_ADVICE} "
                 "Only if the stage really stood there, give --trust-angles."
             )
-
-        if self._choices.trust_angles:
-            return reading
-        # A series must have even steps anyway.
-        if not self._choices.window and (places := unlikely_fills(reading.degrees, reading.places, angles.fills)):
-            raise invalid(refusal(places))
-        is_fill = reading.degrees[0] in angles.fills
-        return replace(reading, first_may_be_a_fill=refusal([int(reading.places[0])])) if is_fill else reading
 
     def _around_jump(self, read: Callable[[FrameIds | None], Reading]) -> list[Reading]:
         """A wide jump in the numbers is lost frames, or numbers that were skipped, or a counter that began again."""

@@ -32,7 +32,7 @@ from slicefarm.sources.files.angle_steps import Indexes
 from slicefarm.sources.files.angles import Angles
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, Frame, Frames, Stack, listed
-from slicefarm.sources.files.evidence import begins_with_a_usual_step, supported
+from slicefarm.sources.files.evidence import supported
 from slicefarm.sources.files.facts import Corrections
 from slicefarm.sources.files.file_scan import FileScan, Level
 from slicefarm.sources.files.further_axes import WHOLE, Part
@@ -138,8 +138,6 @@ def assemble(
         pixel_size_um=pixel_size_um,
     )
     reading = choose(readings, lambda candidates: supported(candidates, settings, frames, bool(readings[0].doubt)))
-    if reading.first_may_be_a_fill and begins_with_a_usual_step(frames["projections"], reading):
-        raise invalid(reading.first_may_be_a_fill)
     lost = np.setdiff1d(np.arange(reading.planned), reading.places)
     notes = [*own_notes, *contents.notes, *reading.notes]
     if lost.size:

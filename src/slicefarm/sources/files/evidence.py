@@ -12,12 +12,10 @@ from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.sources.files.angle_steps import Degrees
 from slicefarm.sources.files.contents import Frame
 from slicefarm.sources.files.file_scan import FileScan
-from slicefarm.sources.files.readings import Reading
 
 _JUDGED, _PAIRS = 600, 100
 """So many projections, and pairs of them, are enough to choose among readings of the angles."""
 _CLEARLY = 1.25
-_FIRST_STEPS, _BINS = 8, 64
 
 
 def supported(
@@ -55,23 +53,6 @@ def _follows(projections: list[Frame], degrees: Degrees, rival: Degrees) -> bool
 
     own, by_chance = motion(degrees), motion(np.random.default_rng(0).permutation(degrees))
     return _CLEARLY * own < by_chance and own <= _CLEARLY * motion(rival)
-
-
-def begins_with_a_usual_step(projections: list[Frame], reading: Reading) -> bool:
-    """Whether the sample moves as little at first as it does next, although the angles say that it would show more."""
-    steps = np.abs(np.diff(reading.degrees[: 2 + _FIRST_STEPS]))
-    if len(steps) <= _FIRST_STEPS or (np.diff(reading.places[: 2 + _FIRST_STEPS]) != 1).any():
-        return False
-    if not 1.7 * steps[1:].max() < steps[0] < 4.5 * steps[1:].min():
-        return False
-    lines = np.array([_lines(frame) for frame in projections[: 2 + _FIRST_STEPS]])
-    coarse = np.add.reduceat(lines, range(0, lines.shape[2], lines.shape[2] // _BINS + 1), axis=2)
-    far = round(steps[0] / steps[1:].mean())
-    (first, *near), (_, *apart) = (np.square(coarse[by:] - coarse[:-by]).sum(axis=(1, 2)) for by in (1, far))
-    shows = 1.5 * np.mean(near[:3]) < np.mean(apart[:3])
-    # A sample that speeds up across the view may have been slower before.
-    slowest = min(apart[0] ** 0.5, np.polyval(np.polyfit(range(4), np.sqrt(apart[:4]), 1), -far))
-    return bool(shows and first**2 < near[0] * apart[0] and _CLEARLY * first**0.5 < slowest)
 
 
 def _lines(frame: Frame) -> np.ndarray:

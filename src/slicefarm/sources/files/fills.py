@@ -58,7 +58,7 @@ def _may_begin(runs: list[_Run]) -> bool:
     if len(others) < 2:
         return first == 0 and len(at_first) == 1
     steps = [abs(after - value) / (at[0] - some[-1]) for (value, some), (after, at) in itertools.pairwise(runs)]
-    return bool(steps[0] < (4 * max(steps[1:]) if len(at_first) == 1 else 1.5 * np.median(steps[1:])))
+    return bool(steps[0] < 1.5 * (max(steps[1:]) if len(at_first) == 1 else np.median(steps[1:])))
 
 
 def _led_to(runs: list[_Run], turn: float, jitter: float) -> int:

@@ -11,7 +11,15 @@ from slicefarm.sources.files import names
 
 _WHEN = "before|after|pre|post|start|end|begin|initial|final|opening|closing|first|last|middle|mid|between"
 _EXPOSURE = re.compile(r"(?<![0-9])(?<![0-9]m)[0-9]+(?:[.p][0-9]+)?[ _]?(?:[mu]?s|m?sec)(?![a-z])", re.I)
+_DIGITS = re.compile(r"[0-9]+")
 _FLATS = re.compile(r"(?:flat|white)(?:field)?s?|ff|ob")
+
+
+def name_several_scans(found: Sequence[PurePath], projections: Sequence[PurePath]) -> bool:
+    """Whether several have a number that all the projections have, such as the 5 of `s5_0001`, and others not."""
+    each = [set(_DIGITS.findall(str(name))[:-1]) for name in found]  # The last one counts them.
+    common = set(_DIGITS.findall(str(projections[0]))) & set(_DIGITS.findall(str(projections[-1])))
+    return any(1 < sum(number in own for own in each) < len(found) for number in common)
 
 
 def require_plain(

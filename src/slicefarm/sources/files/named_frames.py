@@ -7,16 +7,20 @@ import re
 from collections.abc import Callable, Collection, Sequence
 from pathlib import PurePath
 
+import numpy as np
+
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import FrameKind
 from slicefarm.sources.files import labels, names, splits
 from slicefarm.sources.files.contents import MAX_STORED_FRAMES, Contents, Frame, FrameIds, Frames, NameField, listed
 from slicefarm.sources.files.further_axes import several_runs
-from slicefarm.sources.files.neighbours import SHARED, STRAYS, Neighbours
 from slicefarm.sources.files.places import ids_if_even, ids_of_files, places_of
-from slicefarm.sources.files.takings import are_one_taking
 
+STRAYS = "Left out, as not of the series"
+"""The note about what else is in a scan's folder begins so."""
 _CHANNELS, _MOST_CHANNELS = ("channel", "axis1"), 4
+_HARMLESS = 0.005
+"""Darks may differ by this share of a projection's counts."""
 _SINOGRAM = re.compile(r"(?<![a-z])sino(gram)?s?(?![a-z])", re.I)
 
 
@@ -55,7 +59,8 @@ class NamedFrames(Contents):
         self.names["projections"] = projections = list(itertools.chain(*self._parts))
         if len(set(projections)) < len(projections):
             raise invalid("The patterns of --projections overlap. Give patterns that match each image only once.")
-        self._neighbours = Neighbours(projections, unchosen, self._is_stack)
+        self.has_other_scans = any(map(self._is_another_scan, names.by_series(unchosen).values()))
+        """Names cannot prove whose the flats, darks and angles then are, so the user must say it."""
         if len(projections) > MAX_STORED_FRAMES:
             raise invalid(f"{name} has {len(projections)} frames, and at most {MAX_STORED_FRAMES} can be looked at.")
         if projections and not chosen and not sinograms and _SINOGRAM.search(str(projections[0])):
@@ -80,17 +85,16 @@ class NamedFrames(Contents):
                 "or name the projections with --projections 'PATTERN'. For sinograms, give --sinograms."
             )
         if kind != "projections" and (found := self.names[kind]):
-            if self._neighbours.may_own_some(found, self._is_one_taking):
+            own = self.names["projections"]
+            if self.has_other_scans or (own and labels.name_several_scans(found, own)):
                 raise invalid(
                     f"{self.name} holds several scans, and its {kind}, from {found[0]} to {found[-1]}, may not all be "
                     f"this one's. Name only those that are, with --{kind} 'PATTERN'."
                 )
-            if own := self.names["projections"]:
+            if own:
                 labels.require_plain(self.name, kind, found, own[0], self._count(found) == self._count(own))
                 if kind == "darks" and not self._are_alike(sets := names.in_sets(found)):
                     raise labels.choice(self.name, kind, "sets of darks with other levels", sets)
-            if others := self._neighbours.projections:
-                self.notes.append(f"All {kind} {SHARED} {others[0]}.")
         if kind != "projections" and len(series := names.by_series(self.names[kind])) > 1:
             self.notes.append(f"The {kind} are in {len(series)} series, and all are averaged: {listed(series)}.")
         return [frame for name in self.names[kind] for frame in self._frames_in(name)]
@@ -124,7 +128,7 @@ class NamedFrames(Contents):
 
     def references(self) -> Frames:
         found = list[Frame | None]()
-        for name in *self.names["flats"], *self.names["darks"]:
+        for name in () if self.has_other_scans else (*self.names["flats"], *self.names["darks"]):
             with contextlib.suppress(Problem):  # They may have been replaced because they are broken.
                 found += self._frames_in(name)
         return found
@@ -139,7 +143,7 @@ class NamedFrames(Contents):
             large = names.counters([PurePath(name.name) for name in files], below=2**53)
             rising = [some for some in large if _rises(some)]
             return ids_if_even(rising[0], [name.name for name in files]) if rising else None
-        references = itertools.filterfalse(self._neighbours.claim, (*self.names["flats"], *self.names["darks"]))
+        references = () if self.has_other_scans else (*self.names["flats"], *self.names["darks"])
         ends = map(names.last_number, (*references, *self._taken))
         both = self._numbers, [number for number in ends if number is not None]
         numbers, others = ([number + self._period * (number < self._first) for number in some] for some in both)
@@ -211,11 +215,18 @@ class NamedFrames(Contents):
 
     def _are_alike(self, sets: Sequence[Sequence[PurePath]]) -> bool:
         """By the middle frame of each, since a first dark may be lit."""
-        return len(sets) < 2 or self._is_one_taking([some[len(some) // 2] for some in sets])
+        if len(sets) < 2:
+            return True
+        chosen = [self.names["projections"][0], *(some[len(some) // 2] for some in sets)]
+        counts, *levels = (np.median(one.read()) for name in chosen for one in self._frames_in(name)[:1] if one)
+        return not levels or bool(np.ptp(levels) <= _HARMLESS * counts)
 
-    def _is_one_taking(self, series: Sequence[PurePath]) -> bool:
-        projection = next((frame for name in self.names["projections"] for frame in self._frames_in(name)), None)
-        return are_one_taking([frame for name in series for frame in self._frames_in(name)], projection)
+    def _is_another_scan(self, series: Sequence[PurePath]) -> bool:
+        """Neither a stray image is one, nor a part of this scan's series that was not chosen."""
+        both = [*(own := self.names["projections"]), *series]
+        if len(names.by_series(both)) == 1 and len(names.changing_numbers(both)) == len(names.changing_numbers(own)):
+            return False
+        return len(series) > 1 or self._is_stack(series[0])
 
     def _is_stack(self, name: PurePath) -> bool:
         with contextlib.suppress(Problem):  # A stray may be anything.

@@ -30,8 +30,6 @@ class Reading:
     doubt: str = ""
     objection: str = ""
     """The refusal if the frames favour it, since the file states otherwise."""
-    first_may_be_a_fill: str = ""
-    """The refusal if the frames show that the first angle was never written."""
 
     def taken(self, way: str, doubt: str = "") -> "Reading":
         return replace(self, way=", ".join(filter(None, (self.way, way))), doubt=self.doubt or doubt)
@@ -77,14 +75,12 @@ def in_units(reading: Reading, angles: AngleList, certain: str | None) -> list[R
     degrees, radians = reading.taken("in degrees"), replace(reading, degrees=np.degrees(reading.degrees))
     both = [radians.taken("in radians"), degrees] if units in _RADIANS else [degrees, radians.taken("in radians")]
     is_odd = span > 90 if units in _RADIANS else may_be_radians(reading.degrees)
-    if certain or (units and not is_odd):
+    if certain or (units and not is_odd) or (units in _DEGREES and span > TURN_RAD):
         return both[:1]
     if units:
         other = "degrees" if units in _RADIANS else "radians"
         objection = f"{angles.name} says {units}, but the frames fit only {other}. Say which with --angle-units."
         both[1] = replace(both[1], objection=objection)
-    if units in _DEGREES and span > TURN_RAD:
-        return both
     if not units and len(reading.degrees) > 2 and (step := np.median(np.abs(np.diff(reading.degrees)))) > 360:
         doubt = (
             f"{angles.name} has no units and goes in steps of {step:.4g}. Convert it, or give --angle-units degrees."

@@ -110,7 +110,7 @@ class TiffFolder(NamedFrames):
         lists = [name for name in self._all if _ANGLE_FILE.fullmatch(name.name) and is_file(self._folder / name)]
         if len(lists) > 1:
             raise invalid(f"{self.name} has several lists of angles: {listed(lists)}. Choose one with --angles.")
-        if lists and self._neighbours.claim_series(lists):
+        if lists and self.has_other_scans:
             raise invalid(
                 f"{lists[0]} in {self.name} may be another scan's. Give this one's --angles or --angle-range."
             )

@@ -125,6 +125,7 @@ showed, its cause, its fix and its test.
 ## Data in and out
 
 - [files-without-guesses](files-without-guesses.md): What a list of angles covers, unwritten angles, and choosing among series.
+- [what-files-record](what-files-record.md): One value for a frame's ids, exposure, mask, offset and flips, and which guesses went.
 - [following-files](following-files.md): Sending a scan while its files are written, and when a frame is whole.
 - [watching](watching.md): How `watch` knows what it has sent, and how events are kept.
 - [files-as-series](files-as-series.md): Fitting a long or four-dimensional file to even steps.

@@ -112,6 +112,27 @@ def test_ids_out_of_order_are_refused_and_those_that_do_not_count_are_named(tmp_
     assert "lost frames cannot be told" in read.notes
 
 
+@pytest.mark.parametrize("layout", [bluesky, tagged_tiffs])
+def test_a_camera_that_ran_between_the_steps_gives_no_places(tmp_path, layout):
+    path, choices = layout(tmp_path, ids=np.cumsum([5] + [2, 3] * 5 + [2]), frames=PROJECTIONS)
+    with pytest.raises(Problem, match=r"ran unrecorded.*--angles"):
+        Read(path, **choices, **RANGE)
+    np.savetxt(triggers := tmp_path / "triggers.txt", ANGLES, header="degrees")
+    assert Read(path, **choices, angles=str(triggers)).is_the_scan()
+
+
+def test_nor_does_one_that_ran_between_two_files(tmp_path):
+    _, choices = bluesky(tmp_path)
+    parts = {f"part{k}": h5py.ExternalLink(f"{k}.h5", "/entry/data/data") for k in range(2)}
+    master, choices = write_hdf5(tmp_path / "master.h5", parts), choices | {"projections": "/part0,/part1"}
+    area_detector(tmp_path / "0.h5", PROJECTIONS[:6], range(5, 11))
+    area_detector(tmp_path / "1.h5", PROJECTIONS[6:], range(14, 20))
+    with pytest.raises(Problem, match="ran unrecorded"):
+        Read(master, **choices, **RANGE)
+    area_detector(tmp_path / "1.h5", PROJECTIONS[CAME[5:]], CAME[5:] + 5)
+    assert Read(master, **choices, **RANGE).is_the_scan(np.r_[0:7, 9:12])
+
+
 def test_a_series_keeps_its_windows_when_frames_are_lost(tmp_path):
     came = np.delete(np.arange(24), [4, 15])
     path, choices = bluesky(tmp_path, came + 5, frames=np.tile(PROJECTIONS, (2, 1, 1))[came])
@@ -154,6 +175,16 @@ def test_a_followed_file_gives_what_the_finished_one_does(h5, monkeypatch):
     assert np.array_equal(sent["darks", 0], np.where(BAD, 65535, 90)[:, ::-1])
 
 
+def test_a_plan_is_the_same_however_far_the_ids_lag_behind_the_frames(tmp_path, monkeypatch):
+    monkeypatch.setattr("slicefarm.sources.files.growing.Look.has_a_writer", True)
+
+    def plan(listed):
+        path, choices = bluesky(tmp_path, range(5, 5 + listed), frames=PROJECTIONS[:6])
+        return GrowingScan(path, Choices(**choices, **RANGE), {"projections": 12}).survey().plan.settings
+
+    assert plan(0) == plan(3) == plan(6) == plan(8)
+
+
 def test_each_kind_of_frame_gets_the_darks_of_its_own_exposure(h5):
     frames, keys = np.concatenate([DARKS - 40, STACK]), np.r_[2, 2, KEYS]
     times = (np.r_[25, 25, 100, 100, 25, 25, [100] * 12], "ms")
@@ -161,6 +192,7 @@ def test_each_kind_of_frame_gets_the_darks_of_its_own_exposure(h5):
     assert read.settings.skip_darks == (0, 1) and np.array_equal(read.darks, frames[:4])
     assert np.array_equal(read.flats, FLATS + 40) and np.array_equal(read.projections, PROJECTIONS)
     assert "The flats have an exposure of 0.025 s, and the projections of 0.1 s" in read.notes
+    assert Read(h5, window=6).settings.skip_darks == (0, 1)
     assert np.array_equal(Read(h5, as_stored=True).flats, FLATS)
 
 
@@ -226,6 +258,7 @@ def test_flats_that_are_stored_on_another_scale_get_that_of_the_projections(h5):
     flats = {"beam/data": FLATS * 2 + 7, "beam/data_offset": -207, "beam/data_scaling_factor": 0.5}
     other = write_hdf5(h5.with_name("flats.h5"), flats)
     assert Read(nxtomo(h5, data_offset=-100), flats=str(other)).is_the_scan()
+    assert "The projections have none, so it is not used" in Read(nxtomo(h5), flats=str(other)).notes
 
 
 @pytest.mark.parametrize(("orientation", "rows", "columns"), [(1, 1, 1), (2, 1, -1), (3, -1, -1), (4, -1, 1)])

@@ -68,6 +68,13 @@ def test_a_range_that_suits_its_projections_or_names_no_count_needs_no_flag(tmp_
     assert Read(tmp_path, angle_range=(0, last), flat_value=30000).settings.angles_deg[-1] == pytest.approx(last)
 
 
+def test_a_range_that_fits_the_count_shows_that_a_numbered_file_is_whole(tmp_path):
+    paths = [write_hdf5(tmp_path / f"rock_{k:06}.h5", {"entry/data/data": FRAMES}) for k in range(2)]
+    assert np.array_equal(Read(paths[1], projections="/entry/data/data", **RANGE).projections, FRAMES)
+    with pytest.raises(Problem, match="one part of a split scan"):
+        Read(paths[1], projections="/entry/data/data", angle_range=(0, 180), flat_value=30000)
+
+
 def test_a_scan_that_was_appended_in_blocks_needs_only_its_count(tmp_path):
     for block in np.split(FRAMES, 4):
         tifffile.imwrite(path := tmp_path / "rock.tif", block, append=True)

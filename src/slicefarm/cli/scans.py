@@ -60,10 +60,10 @@ def file_flags(
         bool, option(_PARTS, "Each image is one detector row, at every angle.", "--sinograms")
     ] = False,
     as_stored: Annotated[
-        bool, option(_PARTS, "Ignore the flips and the motion that FILE records.", "--as-stored")
+        bool, option(_PARTS, "Ignore FILE's flips, motion, mask, offset and exposures.", "--as-stored")
     ] = False,
     angles: Annotated[
-        str | None, option(_ANGLES, "Use these angles: a text file, or a dataset.", metavar="WHERE")
+        str | None, option(_ANGLES, "Use these angles: a text file, or datasets as '/a,/b*'.", metavar="WHERE")
     ] = None,
     angle_range: Annotated[
         tuple[float, float] | None,

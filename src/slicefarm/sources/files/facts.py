@@ -18,6 +18,7 @@ from slicefarm.sources.files.contents import Contents, Facts, Flips, Frame, Fram
 from slicefarm.sources.files.places import places_of
 from slicefarm.sources.files.views import flipped, marked, rescaled
 
+IDS_UNUSED = "does not match the projections, so lost frames cannot be told from it."
 _SAME_EXPOSURE = 0.02
 
 
@@ -41,7 +42,7 @@ def camera_ids(projections: Frames, references: Frames, borrowed: Frames, notes:
     if is_short and have_gaps(found):
         return FrameIds((), (), doubt=f"{name} shows lost frames, but ends before the projections do.")
     if is_short or (steps < 1).any():
-        notes.append(f"{name} does not match the projections, so lost frames cannot be told from it.")
+        notes.append(f"{name} {IDS_UNUSED}")
         return None
     return FrameIds([*ids, *range(ids[-1] + 1, ids[-1] + 1 + len(projections) - len(ids))], found.others, True)
 
@@ -60,7 +61,18 @@ def ids_of(contents: Contents, borrowed: Frames, for_a_range: bool = False) -> F
     projections = contents.frames("projections")
     is_numbered = any(frame and frame.facts.id is not None for frame in projections)
     camera = camera_ids(projections, contents.references(), borrowed, contents.notes) if is_numbered else None
+    if for_a_range and camera and _may_have_run_on(camera, projections):
+        camera = FrameIds((), (), doubt="The camera's ids have gaps, where it either lost frames or ran unrecorded.")
     return contents.ids_for_a_range(camera) if for_a_range else contents.frame_ids(camera)
+
+
+def _may_have_run_on(ids: FrameIds, frames: Frames) -> bool:
+    """A camera may run between the points of a step scan, or between two files. Only a list's length shows that."""
+    if len(frames) < 2 or (places := places_of(ids, len(frames), None)) is None:
+        return False
+    sides = [frames[gap : gap + 2] for gap in np.flatnonzero(np.diff(places) > 1)]
+    lists = ((one.facts.all_ids, other.facts.all_ids) for one, other in sides if one and other)
+    return 2 * len(sides) > len(frames) or any(len(one) > 1 and one != other for one, other in lists)
 
 
 def have_gaps(ids: FrameIds | None) -> bool:
@@ -93,6 +105,12 @@ class Corrections:
         self._flips = next((facts.flips for facts in own if facts.flips), None)
         self._scaling = own[0].scaling
         self._masks = {id(facts.mask): (facts.mask, self._flips_of(facts)) for facts in every if facts.mask is not None}
+        if any(
+            (facts.scaling and not self._scaling) or (any(facts.flips or ()) and not self._flips) for facts in every
+        ):
+            notes.append(
+                "Some frames have a recorded offset, factor or flip. The projections have none, so it is not used."
+            )
         if sides := list(itertools.compress(SIDES, self._flips or ())):
             notes.append(
                 f"The detector is flipped {' and '.join(sides)}, {FLIPPED_BACK}. Rows and the centre are "

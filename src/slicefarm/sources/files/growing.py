@@ -25,7 +25,7 @@ from slicefarm.sources.files.awaited import Awaited
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.comparison import Slot, digest_of_pixels
 from slicefarm.sources.files.contents import Frame, Frames, reach, reading
-from slicefarm.sources.files.facts import ids_of
+from slicefarm.sources.files.facts import IDS_UNUSED, ids_of
 from slicefarm.sources.files.file_scan import FileScan
 from slicefarm.sources.files.further_axes import Selection
 from slicefarm.sources.files.hdf5_frames import DatasetStack
@@ -273,7 +273,10 @@ class GrowingScan:
         }
         references = {kind: awaited(kind, number) for kind, number in numbers.items() if number}
         angles, part = look.opening.angles(look.contents, choices), self._selection.part(len(stored))
-        return assemble(look.contents, awaited("projections", count), choices, angles, references, [], part)
+        plan = assemble(look.contents, awaited("projections", count), choices, angles, references, [], part)
+        notes = (note for note in plan.settings.notes if IDS_UNUSED not in note)  # A writer saves them later.
+        plan.settings = replace(plan.settings, notes=tuple(notes))
+        return plan
 
     def whole_frames(self, scan: FileScan, wanted: Collection[Slot]) -> Generator[tuple[Slot, Pixels], None, None]:
         """Those of the planned `scan` that are wanted, and wholly written by now."""

@@ -36,7 +36,7 @@ def with_facts(
     if (key := (file, path, count)) not in files.remembered:
         around = _Surroundings(file, PurePosixPath("/", path), count, files)
         ids, shared = around.ids()
-        shared |= around.orientation() | around.scaling() | around.mask(first.stack.frame_shape)
+        shared |= around.scaling() | around.of_the_detector(first.stack.frame_shape)
         lists: dict[str, Sequence[Any]] = {"id": ids, "exposure_s": around.exposures_s()}
         files.remembered[key] = shared | ({"unused": tuple(around.unused)} if around.unused else {}), lists
     shared, lists = files.remembered[key]
@@ -63,7 +63,15 @@ class _Surroundings:
         self._attributes = list(self._groups(above / name for above in path.parents for name in _ATTRIBUTES))
         self.unused = list[str]()
 
-    def orientation(self) -> dict[str, Any]:
+    def of_the_detector(self, shape: tuple[int, int]) -> dict[str, Any]:
+        """A file may have thousands of datasets from one detector."""
+        if (key := (self._entry, *self._detectors, shape)) not in (known := self._files.remembered):
+            noted = len(self.unused)
+            known[key] = self._orientation() | self._mask(shape), self.unused[noted:]
+        self.unused += known[key][1]
+        return dict(known[key][0])
+
+    def _orientation(self) -> dict[str, Any]:
         if FLIPPED_BACK in hdf5.text(hdf5.get(self._file, RECORDED)):  # We wrote it, and upright.
             return {"flips": Flips()}
         try:
@@ -87,7 +95,7 @@ class _Surroundings:
                         return {"scaling": Scaling(by, values.get(factor) or 1, f"{offset} of {by:g}")}
         return {}
 
-    def mask(self, shape: tuple[int, int]) -> dict[str, Any]:
+    def _mask(self, shape: tuple[int, int]) -> dict[str, Any]:
         if any(hdf5.is_set(detector, "pixel_mask_applied") for detector in self._detectors):
             return {}
         masks = set[h5py.Dataset]()
@@ -98,10 +106,8 @@ class _Surroundings:
                     masks.add(mask)
                 else:
                     self.unused.append(f"The detector's {name} is not one image of the frames' size, and is not used.")
-        if (key := frozenset(masks)) not in (known := self._files.remembered):
-            bits = (np.nan_to_num(mask[()], nan=1).astype(np.int64).reshape(shape) & _BAD_BITS for mask in masks)
-            known[key] = np.logical_or.reduce(list(bits))
-        return {"mask": known[key]} if known[key].any() else {}
+        bits = [np.nan_to_num(mask[()], nan=1).astype(np.int64).reshape(shape) & _BAD_BITS for mask in masks]
+        return {"mask": bad} if (bad := np.logical_or.reduce(bits)).any() else {}
 
     def ids(self) -> tuple[list[int], dict[str, Any]]:
         """Those of its frames, as far as they are listed. The list may have been laid out ahead, with zeros."""
@@ -138,9 +144,9 @@ class _Surroundings:
     def _own(self, group: h5py.Group, values: np.ndarray) -> np.ndarray | None:
         """Of a list for the whole file. That may run ahead of the frames or lag behind them while it is written."""
         for field in (hdf5.get(group, name) for name in _DESTINATIONS):
-            if isinstance(field, h5py.Dataset) and field.size >= len(values):
+            if isinstance(field, h5py.Dataset):
                 goes_here = [hdf5.text(to) == str(self._path) for to in hdf5_lists.values(field, self._data)]
-                return self._part.of(values[np.array(goes_here[: len(values)], bool)])
+                return self._part.of(values[np.flatnonzero(goes_here[: len(values)])])
         values = self._part.of(values)
         is_for_these = group in self._detectors or self._path.match("data/data") or self._path.match("detector/data")
         lags = len(values) < self._count and self._path.name == "data"

@@ -62,11 +62,15 @@ class KeyedFrames(Contents):
         indexes = np.flatnonzero(self._keys == _KEYS[kind])
         if kind != "projections" and (series := len(runs_of(indexes))) > 1:
             self.notes.append(f"The {kind} were taken in {series} series, and all are averaged: {runs(indexes)}.")
-        if self._key is None and kind == "projections":
-            return without_room_for_lost(self._at(indexes.tolist()))
-        if not (placed := self._placed):
-            return self._at(indexes.tolist())
-        return [placed.get(index) for index in indexes.tolist()]
+        return self._projections if kind == "projections" else self._planned_at(indexes.tolist())
+
+    @functools.cached_property
+    def _projections(self) -> Frames:
+        frames = self._planned_at(np.flatnonzero(self._keys == _KEYS["projections"]).tolist())
+        return without_room_for_lost(frames) if self._key is None else frames
+
+    def _planned_at(self, indexes: Sequence[int]) -> Frames:
+        return list(map(self._placed.get, indexes)) if self._placed else self._at(indexes)
 
     def _at(self, indexes: Sequence[int]) -> Frames:
         return frames_at(self._entry, self._data_name, self._files, indexes)
@@ -85,7 +89,7 @@ class KeyedFrames(Contents):
         return dict(zip(places.tolist(), frames, strict=True))
 
     def references(self) -> Frames:
-        return self._at(np.flatnonzero(self._keys[: self._stored]).tolist()) if not self._placed else ()
+        return self._planned_at(np.flatnonzero(self._keys).tolist())
 
     def projection_names(self) -> list[PurePath]:
         return [PurePath(self._entry.name, self._data_name)]

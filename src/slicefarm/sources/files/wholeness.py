@@ -1,6 +1,6 @@
-"""Whether a stack is one whole scan. A list of angles shows that by its length, but a range fits any number of frames.
+"""Whether a stack is one whole scan. A list of angles shows that by its length, but not every range does.
 
-So if anything hints that a stack is only a part, or holds two scans, the user must say how many projections to expect.
+Then, if anything hints that a stack is only a part, or holds two scans, the user must say how many projections to expect.
 """
 
 import contextlib
@@ -39,11 +39,14 @@ def require_one_scan(scan: FileScan, contents: Contents, stored: int, choices: C
         )
     if choices.planned or not choices.angle_range or choices.sinograms or contents.recorded():
         return
+    if (meant := _planned_by(choices.angle_range)) == count:
+        return
     frames = [scan.frame("projections", index) for index in range(scan.settings.angles)]
     is_one_file = len({frame.stack.path for frame in frames}) == 1
     if is_one_file and (doubt := next(_doubts(Path(contents.name), scan, frames, choices), None)):
         raise invalid(f"{doubt} Only if its {count} projections are one whole scan, add --planned {count}.")
-    if not choices.window and (meant := _planned_by(choices.angle_range, count)):
+    has_round_steps = abs(math.remainder(np.ptp(choices.angle_range) / max(1, count - 1), 0.05)) < 1e-6
+    if meant > count and not has_round_steps and not choices.window:
         raise invalid(
             f"--angle-range ends where {meant} projections would, but {contents.name} has {count}. If the scan stopped "
             f"early or lost its last frames, give the last angle that it reached. Only if these {count} do cover the "
@@ -51,14 +54,12 @@ def require_one_scan(scan: FileScan, contents: Contents, stored: int, choices: C
         )
 
 
-def _planned_by(ends: tuple[float, float], count: int) -> int | None:
-    """A range that ends one step short of some half turns gives its own count: `0 179.9` is meant for 1,800."""
+def _planned_by(ends: tuple[float, float]) -> int:
+    """A range that ends one step short of some half turns gives its own count: `0 179.9` is meant for 1,800. Else 0."""
     span = abs(ends[1] - ends[0])
     arc = 180 * math.ceil(span / 180)
     meant = arc / (arc - span) if arc > span else 0
-    has_round_steps = abs(math.remainder(span / max(1, count - 1), 0.05)) < 1e-6
-    is_whole = abs(meant - round(meant)) < 1e-3
-    return round(meant) if is_whole and round(meant) > count and not has_round_steps else None
+    return round(meant) if abs(meant - round(meant)) < 1e-3 else 0
 
 
 def _doubts(named: Path, scan: FileScan, frames: Sequence[Frame], choices: Choices) -> Iterator[str]:

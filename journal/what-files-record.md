@@ -40,6 +40,8 @@ A new field in the recipe would wait for a cluster version, and would need every
 
 A model compared a cluster's bytes with those of `reconstruct` for a file with a mask and two exposures, its exported frames, a series with lost frames, a followed file whose ids lag, and `watch`.
 
+**Cost.** Opening takes about 2 ms more for each HDF5 dataset: 2,000 of one frame each took 6.2 s of CPU in place of 2.2, in one run on busy cores. One stack of 100,000 frames took 2.2 s in place of 1.0, and 3,000 TIFFs 1.1 s as before.
+
 **Wrong guesses.** A dataset behind a soft link to an external link has the link's name and the other file, so its records were sought in a place that did not exist.
 Lists of ids were first told apart by identity. A stack that is read twice gives two equal lists, and its flats would have counted as lost frames.
 

@@ -1,6 +1,6 @@
 """Whether a stack is one whole scan. A list of angles shows that by its length, but not every range does.
 
-Then, if anything hints that a stack is only a part, or holds two scans, the user must say how many projections to expect.
+Then, if anything hints that a stack is only a part, or holds two scans, the user must give its number of projections.
 """
 
 import contextlib

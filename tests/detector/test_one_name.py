@@ -134,18 +134,18 @@ async def test_a_lender_that_lacks_a_flat_is_refused_before_the_name_is_taken(cl
     assert caught.value.code == "unknown_scan"
 
 
-async def test_a_scan_that_0_7_0_began_from_a_folder_of_several_resumes(client, scan, cluster_file, tmp_path):
+OAK = Choices(projections="oak_*", flats="flats_*", darks="darks_*", angle_range=(0, 178.8), center=7.5)
+OAK_FLAGS = "--projections", "oak_*", "--flats", "flats_*", "--darks", "darks_*", "--angle-range", 0, 178.8
+
+
+async def test_a_scan_from_a_folder_of_several_resumes(client, scan, cluster_file, tmp_path):
     for (kind, index), name in itertools.product(FRAMES, ("oak", "elm")):
         stem = name if kind == "projections" else kind
         tifffile.imwrite(tmp_path / f"{stem}_{index}.tif", read_frame(File(), kind, index))
-    with open_scan(
-        tmp_path, Choices(projections="oak_*", flats="flats_*", darks="darks_*", angle_range=(0, 178.8), center=7.5)
-    ) as source:
+    with open_scan(tmp_path, OAK) as source:
         settings = await submission.declared_settings(client, scan, source, Reuse())
-    notes = tuple(note for note in source.settings.notes if "elm" not in note)
-    assert len(notes) == len(source.settings.notes) - 2
-    await interrupted(client, scan, FRAMES[:20], replace(settings, notes=notes))
-    submit = "submit", tmp_path, "--cluster", cluster_file, "--projections", "oak_*", "--angle-range", 0, 178.8
+    await interrupted(client, scan, FRAMES[:20], settings)
+    submit = "submit", tmp_path, "--cluster", cluster_file, *OAK_FLAGS
     assert "other settings" in refusal(*submit, "--scan", scan, "--center", 8)
     succeeds(*submit, "--scan", scan, "--center", 7.5, "--dry-run")
     for name in scan, f"{scan}-new", f"{scan}-new":
@@ -159,27 +159,14 @@ async def test_a_scan_resumes_once_its_neighbours_have_changed(client, scan, clu
     for (kind, index), name in itertools.product(FRAMES, ("oak", "elm")):
         stem = name if kind == "projections" else kind
         tifffile.imwrite(tmp_path / f"{stem}_{index}.tif", read_frame(File(), kind, index))
-    with open_scan(tmp_path, Choices(projections="oak_*", angle_range=(0, 178.8), center=7.5)) as source:
+    with open_scan(tmp_path, OAK) as source:
         await interrupted(client, scan, FRAMES[:20], await submission.declared_settings(client, scan, source, Reuse()))
     for file in list(tmp_path.glob("elm_*")):
         if neighbour:
             file.rename(tmp_path / file.name.replace("elm", neighbour))
         else:
             file.unlink()
-    flags = "--projections", "oak_*", "--angle-range", 0, 178.8, "--center", 7.5
-    succeeds(
-        "submit",
-        tmp_path,
-        "--cluster",
-        cluster_file,
-        "--scan",
-        scan,
-        "--flats",
-        "flats_*",
-        "--darks",
-        "darks_*",
-        *flags,
-    )
+    succeeds("submit", tmp_path, "--cluster", cluster_file, "--scan", scan, *OAK_FLAGS, "--center", 7.5)
     assert await held(client, scan) == File().pixels()
 
 

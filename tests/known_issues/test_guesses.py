@@ -1,6 +1,5 @@
 """Angles and heights are guessed, where the input should be followed or refused."""
 
-
 import numpy as np
 import tifffile
 

@@ -70,7 +70,7 @@ def _may_have_run_on(ids: FrameIds, frames: Frames) -> bool:
     """A camera may run between the points of a step scan, or between two files. Only a list's length shows that."""
     if len(frames) < 2 or (places := places_of(ids, len(frames), None)) is None:
         return False
-    sides = [frames[gap : gap + 2] for gap in np.flatnonzero(np.diff(places) > 1)]
+    sides = [frames[gap : gap + 2] for gap in np.flatnonzero(np.diff(places) > 1).tolist()]
     lists = ((one.facts.all_ids, other.facts.all_ids) for one, other in sides if one and other)
     return 2 * len(sides) > len(frames) or any(len(one) > 1 and one != other for one, other in lists)
 

@@ -6,6 +6,7 @@ So every seed begins in the same state, whichever ran before it, and leaves noth
 import asyncio
 import ctypes
 import functools
+import gc
 import os
 import pkgutil
 import shutil
@@ -26,7 +27,7 @@ from checker.sim.network import network
 
 Scenario = Callable[[], Coroutine[Any, Any, object]]
 
-_fork, _exit = os.fork, os._exit
+_fork, _exit, _collect_garbage = os.fork, os._exit, gc.collect
 """These and `process_time` are the real ones."""
 _PR_SET_PDEATHSIG = 1
 _MOST_SIMULATED_S, _MOST_CPU_S = 7200, 600
@@ -95,5 +96,7 @@ def _run_seed(job: Job, scenario: Scenario, seed: int, folder: Path) -> NoReturn
     network.lay_out()
     client = Process("client", network.machine("client"))
     client.start(lambda: asyncio.new_event_loop().run_until_complete(scenario()))
+    gc.freeze()
     kernel.run(client, _MOST_SIMULATED_S)
+    _collect_garbage()  # Only then does a task tell of an error that nobody has asked it for.
     tell()

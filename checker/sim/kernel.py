@@ -9,6 +9,7 @@ import heapq
 import itertools
 import math
 import random
+import struct
 import sys
 import traceback
 from collections.abc import Callable
@@ -19,13 +20,13 @@ from greenlet import getcurrent, greenlet
 
 _READING_S = 1e-7
 """A look at the clock moves it, so that no measured time is zero."""
-_TURN_S, _JOB_S = 40e-6, 400e-6
+_TURN_S, _JOB_S = 100e-6, 400e-6
 """About how long a process's main thread computes each time that it wakes, and any other thread."""
 _HICCUPS, _HICCUP_FACTOR = 0.002, 50
 _SPINNING_READS, _SPIN_S = 200, 0.005
 """A thread that keeps reading the clock is waiting for it, so then each reading takes long."""
 _EPOCH_S = 1_800_000_000
-_SHOWN_BYTES = 2000
+_SHOWN_BYTES, _MOMENT = 2000, struct.Struct("d")
 
 
 class Machine:
@@ -158,7 +159,7 @@ class Thread:
         """Returns whether it was woken in time."""
         self._can_wake, self._was_woken = True, False
         if timeout_s is not None:
-            kernel.at(kernel.now + timeout_s, self._time_out, self._turn)
+            kernel.at(kernel.now + timeout_s + self._usual_work_s * self.process.machine.slowness, self.run, self._turn)
         self._block()
         return self._was_woken
 
@@ -169,18 +170,15 @@ class Thread:
             kernel.at(kernel.now + self.work_s(), self.run, self._turn)
 
     def run(self, turn: int) -> None:
-        if (process := self.process).is_paused:
+        if turn != self._turn or not (process := self.process).is_alive:
+            return
+        if process.is_paused:
             process.hold(self, turn)
-        elif turn == self._turn and process.is_alive:
-            self._turn, self.reads = turn + 1, 0
+        else:
+            self._turn, self.reads, self._can_wake = turn + 1, 0, False
             kernel.thread, kernel.process = self, process
             self._greenlet.switch()
             kernel.thread, kernel.process = kernel.outside, kernel.outside.process
-
-    def _time_out(self, turn: int) -> None:
-        if turn == self._turn:
-            self.wake()
-            self._was_woken = False
 
     def _block(self) -> None:
         """Python keeps these two for each real thread."""
@@ -256,11 +254,11 @@ class Kernel:
     def sleep(self, seconds: float) -> None:
         self.thread.sleep(seconds)
 
-    def trace(self, *facts: object, carried: bytes | bytearray = b"") -> None:
-        line = f"{self.now!r} {facts} {xxhash.xxh3_64_hexdigest(carried)}"
-        self.digest.update(line.encode())
+    def trace(self, text: str, carried: bytes | bytearray = b"") -> None:
+        self.digest.update(_MOMENT.pack(self.now) + text.encode() + carried)
         if self.tracing:
-            print(line, bytes(carried[:_SHOWN_BYTES]), file=self.tracing)
+            shown = bytes(carried[:_SHOWN_BYTES])
+            print(self.now, repr(text), self.digest.hexdigest(), shown, file=self.tracing)
 
     def say(self, text: str) -> str:
         """Only into the log."""

@@ -119,7 +119,6 @@ class Listener(Watched):
 class Connection:
     def __init__(self, caller: "End", server: "End") -> None:
         self.ends, self.port, self.is_clogged = (caller, server), server.address[1], False
-        self.name = f"{caller.machine.name}:{caller.address[1]} to {server.machine.name}:{self.port}"
 
     def clog(self) -> None:
         """Its bytes wait, both ways. TCP notices nothing, as when a proxy hangs."""
@@ -153,7 +152,7 @@ class End(Watched):
         self._retry_s, self._unanswered_since = _FIRST_RETRY_S, math.inf
 
     def is_readable(self) -> bool:
-        return len(self.inbox) >= min(self.waking_bytes, network.buffer_bytes // 2) or self.has_hung_up()
+        return len(self.inbox) >= self.waking_bytes or self.has_heard_end or self.is_lost
 
     def is_writable(self) -> bool:
         return self.is_lost or (self.is_connected and 3 * self.queued_bytes < 2 * self.buffer_bytes)
@@ -168,6 +167,8 @@ class End(Watched):
     def join(self, server: "End") -> None:
         self.peer, server.peer, self.is_connected, server.is_connected = server, self, True, True
         self.connection = server.connection = Connection(self, server)
+        names = [f"{end.machine.name}:{end.address[1]}" for end in (self, server)]
+        self._way, server._way = " to ".join(names), " to ".join(reversed(names))
 
     def dial(self, address: Address, tries: int = 0) -> None:
         target, port = network.machines.get(address[0]), address[1]
@@ -277,7 +278,7 @@ class End(Watched):
         self.unacknowledged += count
         if self._owes_end and not self.outbox:
             self._owes_end, peer.has_heard_end = False, True
-        kernel.trace(self.connection.name, self.machine.name, count, carried=segment)
+        kernel.trace(self._way, segment)
         peer.changed()
 
     def _retry(self) -> None:

@@ -5,6 +5,7 @@ import asyncio
 import numpy as np
 from numpy.typing import NDArray
 
+from checker.lab.layout import Layout
 from checker.sim.cluster import Cluster
 from checker.sim.kernel import kernel
 from slicefarm.client.asynchronous import AsyncClient
@@ -50,3 +51,16 @@ async def one_scan() -> None:
     async with cluster.client() as client:
         await scan.send(client)
         await scan.check(client)
+
+
+async def a_minute(scans: int = 30) -> None:
+    """Of twelve nodes, and small scans one after the other. It is the measure of the simulator's speed."""
+    cluster = Cluster(Layout(workers=4))
+    cluster.start()
+    await cluster.ready()
+    async with cluster.client() as client:
+        for number in range(scans):
+            await (scan := Scan(f"g/{number}")).send(client, every_s=0.04)
+            await scan.check(client)
+            await asyncio.sleep(60 * (number + 1) / scans - kernel.now)
+    await asyncio.sleep(60 - kernel.now)

@@ -148,7 +148,7 @@ class Socket:
         target = target_of(self._descriptor)
         match level, option:
             case socket.SOL_SOCKET, socket.SO_RCVLOWAT:
-                target.waking_bytes = value
+                target.waking_bytes = min(value, network.buffer_bytes // 2)
                 target.changed()
             case socket.SOL_SOCKET, socket.SO_SNDBUF:
                 target.buffer_bytes = 2 * value

@@ -91,6 +91,7 @@ def test_seeds_run_threads_in_different_orders():
 
 async def go_wrong():
     async def fail():
+        _in_a_cycle = asyncio.current_task()
         raise KeyError("a task's")
 
     match kernel.seed:

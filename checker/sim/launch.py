@@ -1,6 +1,7 @@
 """Running seeds from an ordinary program."""
 
 import os
+import platform
 import subprocess
 import sys
 import tempfile
@@ -9,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 
 SCENARIO = "checker.sim.scenario:run"
 _ROOT = Path(__file__).parents[2]
@@ -59,7 +61,7 @@ def simulate(
     """In the order of the seeds. With `logs`, all that the nodes log goes to standard error."""
     with tempfile.TemporaryDirectory(prefix="slicefarm-sim-", dir=_MEMORY) as folder:
         job = Job(scenario, dict(arguments), list(seeds), jobs, folder, logs, str(traces.resolve()) if traces else None)
-        command, environment = [sys.executable, "-m", "checker.sim"], os.environ | _STEADY
+        command, environment = [sys.executable, "-m", "checker.sim"], os.environ | _STEADY | _on_any_cpu()
         with subprocess.Popen(
             command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, cwd=_ROOT, env=environment
         ) as child:
@@ -73,6 +75,17 @@ def simulate(
                 raise
         if child.returncode:
             raise RuntimeError(f"The simulator has ended with status {child.returncode}.")
+
+
+def _on_any_cpu() -> dict[str, str]:
+    """Slices never depend on the CPU, but the last bits of a report do, and so does the size of a made-up frame."""
+    if platform.machine() != "x86_64":
+        return {}
+    return {
+        "NPY_DISABLE_CPU_FEATURES": " ".join(np.show_config("dicts")["SIMD Extensions"].get("found", [])),
+        "OPENBLAS_CORETYPE": "Nehalem",
+        "GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-FMA4",
+    }
 
 
 def first_difference(seed: int, scenario: str = SCENARIO) -> str | None:

@@ -125,11 +125,11 @@ class Loop(BaseSelectorEventLoop):
     def create_task(self, coro: Any, **named: Any) -> asyncio.Task[Any]:
         return _Task(coro, loop=self, **named)
 
-    def call_soon(self, callback: Any, *args: Any, context: Context | None = None) -> asyncio.Handle:
+    def call_soon(self, callback: Any, *args: Any, context: Context | None = None) -> asyncio.Handle:  # type: ignore[override]
         self._ready.append(handle := asyncio.Handle(callback, args, self, context))
         return handle
 
-    def call_at(self, when: float, callback: Any, *args: Any, context: Context | None = None) -> asyncio.TimerHandle:
+    def call_at(self, when: float, callback: Any, *args: Any, context: Context | None = None) -> asyncio.TimerHandle:  # type: ignore[override]
         timer = asyncio.TimerHandle(when, callback, args, self, context)
         heapq.heappush(self._timers, (round(min(when, _NEVER_S) * 1000), next(_serials), timer))
         return timer

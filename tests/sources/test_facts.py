@@ -133,6 +133,13 @@ def test_nor_does_one_that_ran_between_two_files(tmp_path):
     assert Read(master, **choices, **RANGE).is_the_scan(np.r_[0:7, 9:12])
 
 
+def test_ids_do_not_show_which_end_of_a_list_was_lost(tmp_path):
+    path, choices = bluesky(tmp_path, np.arange(7, 17), frames=PROJECTIONS[2:])
+    np.savetxt(triggers := tmp_path / "triggers.txt", ANGLES, header="degrees")
+    with pytest.raises(Problem, match=r"If the first are missing.*take their angles off.*Only if the last"):
+        Read(path, **choices, angles=str(triggers))
+
+
 def test_a_series_keeps_its_windows_when_frames_are_lost(tmp_path):
     came = np.delete(np.arange(24), [4, 15])
     path, choices = bluesky(tmp_path, came + 5, frames=np.tile(PROJECTIONS, (2, 1, 1))[came])
@@ -234,6 +241,8 @@ def test_a_mask_that_the_detector_has_applied_changes_nothing(h5):
         ({"pixel_mask": np.ones((16, 5, 7))}, {}),
         ({"pixel_mask": MASK}, {"reused": frozenset(["darks"])}),
         ({"data_offset": np.arange(16)}, {}),
+        ({"count_time": "1 s"}, {}),
+        ({"count_time": h5py.ExternalLink("gone.h5", "/time")}, {}),
         ({"count_time": (np.ones(16), "ticks")}, {}),
     ],
 )

@@ -19,7 +19,7 @@ from slicefarm.sources.files.angle_steps import LARGEST_DEG, Degrees, Indexes, a
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Frames, Rotation
 from slicefarm.sources.files.coverage import covers_all_frames, of_projections, open_coverage
-from slicefarm.sources.files.facts import have_gaps, ids_of
+from slicefarm.sources.files.facts import ids_of
 from slicefarm.sources.files.fills import unlikely_fills
 from slicefarm.sources.files.further_axes import WAYS, WHOLE, Part
 from slicefarm.sources.files.names import may_restart_at
@@ -291,7 +291,7 @@ class Angles:
             return Reading(values[self._written], places[self._written], int(places[-1]) + 1).noting(note)
         places = self._certain_places(ids, len(values))
         count, is_in_the_file = int(places[-1]) + 1, not self._given and not self._contents.lists
-        ends_early = bool(ids and ids.from_camera and (ids.others or have_gaps(ids)) and is_in_the_file)
+        ends_early = bool(ids and ids.from_camera and is_in_the_file)
         if count > len(values) or (count < len(values) and not (ends_early or self._choices.stopped_early)):
             if (bad := np.flatnonzero(~np.isfinite(values))).size:
                 raise invalid(f"Angle {bad[0] + 1} of {len(values)} in {name} is {values[bad[0]]:g}. {_ADVICE}")
@@ -301,11 +301,9 @@ class Angles:
                 if count > len(values)
                 else "the last are missing, give --stopped-early"
             )
-            if count < len(values) and ids and not ids.from_camera and (first := ids.projections[0]) > 1:
-                cause = (
-                    f"the first are missing, as their numbers begin at {first}, take their angles off the list. "
-                    f"Only if {cause}"
-                )
+            if count < len(values) and ids and (first := ids.projections[0]) > 1:
+                hint = "" if ids.from_camera else f", as their numbers begin at {first}"
+                cause = f"the first are missing{hint}, take their angles off the list. Only if {cause}"
             raise invalid(
                 f"{name} has {len(values)} angles for {stored} projections{lost}. If {cause}. If the images are "
                 f"sinograms, give --sinograms. {_ADVICE}"

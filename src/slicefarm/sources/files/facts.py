@@ -44,7 +44,8 @@ def camera_ids(projections: Frames, references: Frames, borrowed: Frames, notes:
     if is_short or (steps < 1).any():
         notes.append(f"{name} {IDS_UNUSED}")
         return None
-    return FrameIds([*ids, *range(ids[-1] + 1, ids[-1] + 1 + len(projections) - len(ids))], found.others, True)
+    every = [*ids, *range(ids[-1] + 1, ids[-1] + 1 + len(projections) - len(ids))]
+    return FrameIds(every, found.others, bool(found.others) or have_gaps(found))  # A plain count vouches for no list.
 
 
 def _ids(frames: Frames) -> list[int]:

@@ -1,6 +1,7 @@
 """What an HDF5 file records about the frames of a dataset, in the places where NeXus, DXchange and areaDetector do."""
 
 import contextlib
+import itertools
 import re
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import PurePosixPath
@@ -89,7 +90,7 @@ class _Surroundings:
                     names = offset, factor = f"{prefix}offset", f"{prefix}scaling_factor"
                     values = {name: hdf5.number(group, name) for name in names if name in group}
                     if None in values.values() or values.get(factor) == 0:
-                        self.unused.append(f"{' and '.join(values)} must each be one number, and so are not used.")
+                        self.unused.append(f"{' or '.join(values)} is not one usable number, so it is not used.")
                     elif values:
                         by = values.get(offset) or 0
                         return {"scaling": Scaling(by, values.get(factor) or 1, f"{offset} of {by:g}")}
@@ -112,7 +113,7 @@ class _Surroundings:
     def ids(self) -> tuple[list[int], dict[str, Any]]:
         """Those of its frames, as far as they are listed. The list may have been laid out ahead, with zeros."""
         for group in self._attributes:
-            if not hdf5.is_numbers(field := hdf5.get(group, "NDArrayUniqueId")):
+            if (field := self._numbers(group, "NDArrayUniqueId")) is None:
                 continue
             with np.errstate(invalid="ignore"):
                 every = np.trim_zeros(self._listed(field).astype(np.int64), "b")
@@ -123,11 +124,9 @@ class _Surroundings:
         return [], {}
 
     def exposures_s(self) -> list[float | None]:
-        fields = [
-            (group, hdf5.get(group, name)) for group in (*self._detectors, *self._attributes) for name in _EXPOSURES
-        ]
-        for group, field in *fields, (self._file, hdf5.get(self._file, _OF_DXCHANGE)):
-            if not hdf5.is_numbers(field) or not field.size:
+        places = [*itertools.product((*self._detectors, *self._attributes), _EXPOSURES), (self._file, _OF_DXCHANGE)]
+        for group, name in places:
+            if (field := self._numbers(group, name)) is None or not field.size:
                 continue
             values = self._listed(field) * hdf5.in_seconds(field)
             own = np.full(self._count, values[0]) if len(np.unique(values)) == 1 else self._own(group, values)
@@ -135,6 +134,12 @@ class _Surroundings:
                 return [float(f"{time_s:.6g}") if 0 < time_s < np.inf else None for time_s in own]
             self.unused.append(f"{field.name} has no known unit or does not match the frames, so it is not used.")
         return []
+
+    def _numbers(self, group: h5py.Group, name: str) -> h5py.Dataset | None:
+        if name not in group or hdf5.is_numbers(hdf5.get(group, name)):
+            return hdf5.get(group, name)
+        self.unused.append(f"{name} cannot be read as numbers, so it is not used.")
+        return None
 
     def _listed(self, field: h5py.Dataset) -> np.ndarray:
         with contextlib.suppress(Problem):  # It is then named as unused.

@@ -18,7 +18,7 @@ A sidecar after every commit would have doubled the requests between stores.
 **The third fix.** The receipt was on one disk, which may go with the ledger's machine. From cluster version 7 on, it goes to two machines, which are chosen as for a frame.
 All receipts that are ready share one request, so there is at most one for each of a store's calls to the ledger. They have a hedger of their own, so that a slow receipt moves no frames.
 
-The wait still ends after half a second, since the frame is saved by then. A slot is named and left out only if neither disk ever got its receipt, and no leader saw the rival.
+At first the wait ended after half a second. [It no longer does](bug-slow-disks-skip-receipts-and-marks.md).
 
 Marking the frame that got 503 as the loser would give wrong pixels, since it may be sent again through another store, and win.
 

@@ -7,7 +7,7 @@ from tests.coordinator.stage import add_to_blocks, apply, under
 
 
 class MemoryLedger:
-    last_call, gathers_s = ("now", 1), 0
+    last_call, gathers_s, disk_hangs = ("now", 1), 0, False
 
     def __init__(self, values=None):
         self.values, self.lose_next_answer, self.history = {} if values is None else values, False, []

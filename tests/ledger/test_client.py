@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import functools
+import tempfile
+import threading
 import time
 from pathlib import Path
 
@@ -12,7 +14,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from slicefarm.ledger.client import Ledger
-from slicefarm.ledger.marks import MarkFile
+from slicefarm.ledger.marks import kept_mark
 from slicefarm.ledger.protocol import Applied, foreign_mark
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.loops import run_together
@@ -35,12 +37,15 @@ async def caller_of(member, names, connections=None):
 
     app = web.Application()
     app.router.add_get("/{name}" + RPC_PATH, rpc)
-    async with TestServer(app) as server, aiohttp.ClientSession() as session:
-        urls = [str(server.make_url(f"/{name}")) for name in names]
-        async with contextlib.aclosing(
-            Ledger(session, urls, "caller", MarkFile(Path("no such file"), "caller"))
-        ) as ledger:
-            yield ledger
+    with tempfile.TemporaryDirectory() as folder:
+        async with (
+            TestServer(app) as server,
+            aiohttp.ClientSession() as session,
+            kept_mark(Path(folder, "mark"), "caller") as mark,
+        ):
+            urls = [str(server.make_url(f"/{name}")) for name in names]
+            async with contextlib.aclosing(Ledger(session, urls, "caller", mark)) as ledger:
+                yield ledger
 
 
 @pytest.mark.parametrize("silent", ["a", "b", "c"])
@@ -200,3 +205,24 @@ async def test_an_addition_soon_leaves_a_member_that_serves_no_more(answers_ping
     async with caller_of(member, "abc") as ledger:
         assert await ledger.add({"block": {0: b"record"}}, {}) == {}
         assert time.monotonic() - began_s < serves_s + 1.5
+
+
+async def test_no_write_is_confirmed_while_the_callers_mark_waits_for_its_disk(monkeypatch):
+    stamps, is_free = iter(range(1, 9)), threading.Event()
+
+    async def member(*_):
+        return Applied(next(stamps), "token", True, {})
+
+    monkeypatch.setattr("slicefarm.ledger.marks.overwrite_file", lambda *_: is_free.wait(60))
+    monkeypatch.setattr("slicefarm.ledger.marks._DISK_HANGS_AFTER_S", 0)
+    async with caller_of(member, "a") as ledger:
+        try:
+            with pytest.raises(Problem, match="slow to save"):
+                await ledger.transact(put={"key": b"value"})
+            assert ledger.disk_hangs and (await ledger.transact(read=["key"])).succeeded
+        finally:
+            is_free.set()
+        monkeypatch.setattr("slicefarm.ledger.marks._DISK_HANGS_AFTER_S", 60)
+        while ledger.disk_hangs:
+            await asyncio.sleep(0.01)
+        assert (await ledger.transact(put={"key": b"value"})).succeeded

@@ -86,7 +86,9 @@ class _Coordinator:
         self._loader = Loader(ledger)
         self._standby = Standby(ledger, name, self._loader, node_named(config.coordinators, name).url)
         self.turns, self.forwarder = Turns(), Forwarder(config, session, self._standby)
-        self._roll_caller = RollCaller(config, name, session, lambda: self._standby.heard_at, self._is_prepared)
+        self._roll_caller = RollCaller(
+            config, name, session, lambda: self._standby.heard_at, self._is_prepared, lambda: ledger.disk_hangs
+        )
         self.fence: Fence | None = None
         """From the moment that it has won, while the term begins only once the catalog is loaded."""
         self._term: Term | None = None

@@ -51,13 +51,17 @@ class RollCaller:
         session: aiohttp.ClientSession,
         ledger_heard_at: Callable[[], float],
         is_prepared: Callable[[], bool] = lambda: True,
+        disk_hangs: Callable[[], bool] = lambda: False,
     ) -> None:
         self._config, self._name, self._session, self._ledger_heard_at = config, name, session, ledger_heard_at
-        self._is_prepared = is_prepared
+        self._is_prepared, self._disk_hangs = is_prepared, disk_hangs
         self.latest, self._expiry = RollCall(), Expiry(node_named(config.coordinators, name), config.authority)
 
     def is_able(self) -> bool:
-        return time.monotonic() - self._ledger_heard_at() < _CUT_OFF_S and not self._expiry.has_passed()
+        return time.monotonic() - self._ledger_heard_at() < _CUT_OFF_S and not self._is_unfit()
+
+    def _is_unfit(self) -> bool:
+        return self._expiry.has_passed() or self._disk_hangs()
 
     def route(self) -> web.RouteDef:
         async def could_lead(_: web.Request) -> web.Response:
@@ -78,7 +82,7 @@ class RollCaller:
             # A store that is being added or removed is listed, but does not run.
             farm = leading()
             needed = _described(config, filter(farm.fleet.is_up, config.membership) if farm else ())
-            coordinators = [] if self._expiry.has_passed() else [self._name]
+            coordinators = [] if self._is_unfit() else [self._name]
             coordinators += [name for name, it in standbys.items() if it.could_lead and it.nodes >= needed]
             able_since = {name: able_since.get(name, time.monotonic()) for name in coordinators if name != self._name}
             greeted = [name for name, since in able_since.items() if time.monotonic() - since > _GREETED_AFTER_S]

@@ -334,7 +334,7 @@ class Term:
             if len(fleet.members.coordinators) > 1 and all(store.lost for store in fleet.stores.values()):
                 raise IsolatedError(f"no store was heard for {STORE_LOST_S:g} s")
             if self.farm.roll_call.has_a_better_leader:
-                raise IsolatedError("its certificate has expired")
+                raise IsolatedError("its certificate has expired, or its disk hangs")
 
     async def keep_looking_for_frames(self) -> None:
         """A scan that is about to end is looked at often, since a missed one would add to its tail."""

@@ -112,6 +112,11 @@ class Ledger:
     def is_in_touch(self) -> bool:
         return time.monotonic() - self._served_at < 3 * _CHECK_MARK_EVERY_S
 
+    @property
+    def disk_hangs(self) -> bool:
+        """Then this caller can confirm no write."""
+        return self._mark_file.hangs
+
     def follow(self, urls: list[str]) -> None:
         """Members have moved. Each keeps its place in the list."""
         self._connections = {url: RpcConnection(self._session, url) for url in urls} | self._connections

@@ -11,6 +11,7 @@ import msgspec
 from slicefarm.ledger.checksums import DamagedError
 from slicefarm.ledger.files import overwrite_file, read_file, write_file
 from slicefarm.ledger.lineage import LEGACY
+from slicefarm.model.errors import unavailable
 from slicefarm.model.paths import exists
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import Bell, wait_until_set
@@ -18,7 +19,7 @@ from slicefarm.net.loops import Bell, wait_until_set
 log = logging.getLogger(__name__)
 
 _SAVE_EVERY_S = 1.0
-_DISK_HANGS_AFTER_S = 0.5
+_DISK_HANGS_AFTER_S = 2.0
 _MARK_BYTES = 64
 ATTENDED_FILE = "ledger-runs"
 """It lies beside the mark, and stays when an operator deletes that."""
@@ -42,7 +43,7 @@ class MarkFile:
         self._path, self._caller = path, caller
         self.mark = self._read()
         self._offered = self.mark.admitted
-        self._is_closed = self._is_stuck = False
+        self._is_closed = self.hangs = False
         self._saved_stamp = self.mark.stamp
         self._is_urgent, self._saved = asyncio.Event(), Bell()
         self.attended: dict[str, int] = {}
@@ -72,14 +73,15 @@ class MarkFile:
             await self._saved.wait()
 
     async def keep(self, stamp: int) -> None:
-        """Returns once the mark is on the disk that far, unless the disk refuses it or hangs."""
-        try:
+        """Returns once the mark is on the disk that far, or the disk has failed. Raises a 503 while that hangs."""
+        with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_DISK_HANGS_AFTER_S):
-                while self._saved_stamp < stamp and not self._is_stuck:
+                while self._saved_stamp < stamp and not self.hangs:
                     self._is_urgent.set()
                     await self._saved.wait()
-        except TimeoutError:
-            self._is_stuck = True
+        if self._saved_stamp < stamp:
+            self.hangs = True
+            raise unavailable(f"This node's disk is slow to save {self._path}.")
 
     def close(self) -> None:
         self._is_closed = True
@@ -96,7 +98,7 @@ class MarkFile:
                 if mark != saved:
                     await asyncio.to_thread(self._write, mark)
                     saved = mark
-            self.mark.admitted, self._saved_stamp, self._is_stuck = mark.admitted, mark.stamp, False
+            self.mark.admitted, self._saved_stamp, self.hangs = mark.admitted, mark.stamp, False
             self._saved.ring()
             if len(self.attended) > self._saved_runs:
                 with complaints.noting(f"Cannot save {(runs := self._path.with_name(ATTENDED_FILE))}", OSError):

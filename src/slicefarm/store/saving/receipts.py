@@ -9,7 +9,6 @@ import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
-from typing import NoReturn
 
 from aiohttp import web
 
@@ -22,13 +21,12 @@ from slicefarm.model.sidecars import RECEIPT_BYTES, receipt_of
 from slicefarm.model.versions import SECOND_RECEIPTS
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
-from slicefarm.net.loops import run_together, wait_until_set
+from slicefarm.net.loops import run_together
 from slicefarm.net.server import message_response, read_message
 from slicefarm.store.saving.commits import Commit, Saved
 from slicefarm.store.saving.copies import CopyWriter
 
-_FILE_BYTES, _MOST_UNWRITTEN_BYTES = 4 << 20, 1 << 19
-_DISK_HANGS_AFTER_S = 0.5
+_FILE_BYTES = 4 << 20
 
 
 class Receipts:
@@ -37,42 +35,32 @@ class Receipts:
     ) -> None:
         self._name, self._writer, self._stores, self._commit = node.name, writer, stores, commit
         self._path, self._older = Path(node.data_dir, "receipts"), Path(node.data_dir, "receipts.old")
-        self._unwritten, self._is_due, self._next_sync = bytearray(), asyncio.Event(), asyncio.Event()
-        self._is_stuck, self._peer = False, ""
-        self._appends, self._complaints = Batcher(self._append_all), Complaints(logging.getLogger(__name__))
+        self._saves, self._appends = Batcher(self._save_all), Batcher(self._append_all)
+        self._complaints = Complaints(logging.getLogger(__name__))
         self._hedger = Hedger(is_down=writer.suspects)  # What it learns has no say in where frames go.
 
     def routes(self) -> list[web.RouteDef]:
         return [web.post("/receipts", self._look_up), web.post("/second-receipts", self._keep_for_peer)]
 
     async def commit(self, commit: Commit) -> Saved:
-        """The frames are saved by now, so disks that fail or hang do not hold up their acknowledgements."""
+        """Raises a 503 if the receipts are not saved. The frames are, so a resend has only those left to do."""
         saved = await self._commit(commit)
-        if saved.records and len(self._unwritten) < _MOST_UNWRITTEN_BYTES:
-            for slot, record in saved.records.items():
-                self._unwritten += receipt_of(commit.scan_id, slot, record.digest, record.angle_deg)
-            self._peer = min({*next(iter(commit.records.values())).holders} - {self._name})
-            self._is_due.set()
-            if not self._is_stuck:
-                await wait_until_set(synced := self._next_sync, _DISK_HANGS_AFTER_S)
-                self._is_stuck = not synced.is_set()
+        if saved.records:
+            each = (receipt_of(commit.scan_id, slot, it.digest, it.angle_deg) for slot, it in saved.records.items())
+            peer = min({*next(iter(commit.records.values())).holders} - {self._name})
+            await self._saves.submit((b"".join(each), peer))
         return saved
 
     async def run(self) -> None:
-        await run_together(self._keep_saving(), self._appends.run())
+        await run_together(self._saves.run(), self._appends.run())
 
-    async def _keep_saving(self) -> NoReturn:
-        while True:
-            await self._is_due.wait()
-            self._is_due.clear()
-            receipts, self._unwritten = bytes(self._unwritten), bytearray()
-            synced, self._next_sync = self._next_sync, asyncio.Event()
-            with self._complaints.noting("Cannot save the receipts of frames on two machines"):
-                await self._save(receipts)
-            self._is_stuck = False
-            synced.set()
+    async def _save_all(self, batch: list[tuple[bytes, str]]) -> Sequence[Problem | None]:
+        with self._complaints.noting("Cannot save the receipts of frames"):
+            await self._save(b"".join(receipts for receipts, _ in batch), peer=batch[-1][1])
+            return [None] * len(batch)
+        return [unavailable("The frame's receipt could not be saved. Send it again.") for _ in batch]
 
-    async def _save(self, receipts: bytes) -> None:
+    async def _save(self, receipts: bytes, peer: str) -> None:
         async def write(store: str) -> None:
             is_here = store == self._name
             await (self._appends.submit(receipts) if is_here else self._stores.keep_receipts(store, receipts))
@@ -80,7 +68,7 @@ class Receipts:
         if self._stores.handshake.version < SECOND_RECEIPTS:
             await write(self._name)
         else:
-            await self._writer.on_two(write, len(receipts), self._peer, self._hedger)
+            await self._writer.on_two(write, len(receipts), peer, self._hedger)
 
     async def _keep_for_peer(self, request: web.Request) -> web.Response:
         if len(receipts := await read_message(request, bytes)) % RECEIPT_BYTES:

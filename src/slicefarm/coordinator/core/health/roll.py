@@ -40,7 +40,7 @@ class RollCall:
 
     @property
     def has_a_better_leader(self) -> bool:
-        """No client can call the caller, and a standby could lead."""
+        """The caller cannot do its job, and a standby could lead."""
         return bool(self.coordinators) and self.caller not in self.coordinators
 
     def coordinators_besides(self, name: str, config: ClusterConfig) -> set[str]:

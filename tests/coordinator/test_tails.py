@@ -128,6 +128,25 @@ def test_a_tail_is_true_if_the_scan_ends_before_the_new_leader_has_heard_a_store
     assert stage.ended(scan) == (2, False)
 
 
+@pytest.mark.parametrize("heard", [[], ["s2"]])
+@pytest.mark.parametrize("is_rerun", [False, True])
+def test_a_tail_is_given_if_the_new_leader_is_cut_off_from_all_stores_that_could_time_it(heard, is_rerun):
+    stage = TimedStage()
+    stage.settle()
+    stage.fail_over(ahead_s=1.8e9)
+    stage.wait(4)
+    stage.stores_report([stage.commit(scan := stage.accept("g/a", settings(rows=2)), scan.unsaved)])
+    if is_rerun:
+        stage.finish(scan)
+        stage.wait(5)
+        scan = stage.rerun("g/b", scan, center=2)
+    stage.settle()
+    stage.clocks.clear()
+    stage.boot(*heard)
+    stage.fail_over(ahead_s=2)
+    assert stage.ended(scan) == (2, False)
+
+
 def test_a_reruns_tail_outlasts_the_reboot_of_one_machine_after_another():
     stage = TimedStage()
     stage.stores_report([stage.commit(source := stage.accept("g/a", settings(rows=2)), source.unsaved)])

@@ -102,7 +102,7 @@ class Farm:
         )
         self.probes = Probes(fleet, config)
         self.admission = Admission(config, fleet, self.probes, notes)
-        self.tails = Tails(catalog, self.clocks, logbook, notes, self.counters, clock)
+        self.tails = Tails(catalog, fleet, self.clocks, logbook, notes, self.counters, clock)
         self.staffing = Staffing(catalog, fleet, logbook, engine)
         self._leasing = leasing = Leasing(
             catalog, fleet, self.staffing, config, self.changed, notes, self.counters, self.containing

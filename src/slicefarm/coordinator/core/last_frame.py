@@ -26,6 +26,11 @@ class LastFrame:
     def is_timed(self, clocks: Clocks) -> bool:
         return all(clocks.since(moment, 0) is not None for moment in self._latest.values())
 
+    @property
+    def unix_s(self) -> float:
+        """The latest reading of any clock. That is a term's if there is one, which began at its leader's wall clock."""
+        return max((shown_s for moment in self._latest.values() for shown_s in moment.values()), default=-math.inf)
+
     def ago_s(self, clocks: Clocks, now_s: float) -> tuple[float, float]:
         """At least and at most. They differ only if nobody can read the clocks of some commit."""
         heard_s = clocks.since(self.heard_at, now_s) or 0

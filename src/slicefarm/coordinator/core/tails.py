@@ -12,7 +12,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.catalog import Catalog
-from slicefarm.coordinator.core.fleet import STORE_LOST_S
+from slicefarm.coordinator.core.fleet import STORE_LOST_S, Fleet
 from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.queued import Queued
@@ -20,13 +20,14 @@ from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.model.clocks import Clocks, Moment
 
-_QUIET_S = 1.0
+_QUIET_S, _SKEW_S = 1.0, 60.0
 
 
 class Tails:
     def __init__(
         self,
         catalog: Catalog,
+        fleet: Fleet,
         clocks: Clocks,
         logbook: Logbook,
         notes: Notes,
@@ -34,7 +35,7 @@ class Tails:
         now_s: Callable[[], float],
     ) -> None:
         self._catalog, self._clocks, self._logbook, self._notes = catalog, clocks, logbook, notes
-        self._counters, self._now_s = counters, now_s
+        self._fleet, self._counters, self._now_s = fleet, counters, now_s
         counters.update(completed_scans=0, missed_deadlines=0)
         self.ending: set[Queued] = set()
         """They are complete, but their tails are still open."""
@@ -112,9 +113,18 @@ class Tails:
                 self.ending.remove(scan)
                 del self._ended_s[scan]
                 least_s, most_s = scan.last_frame.ago_s(self._clocks, ended_s)
+                if most_s == math.inf:
+                    most_s = self._by_wall_clocks_s(scan, ended_s)
                 if ended_s == self._took_over_s:  # The last leader may have given its slices to a reader.
                     least_s = scan.header.least_tail_s or 0
                 self._close(scan, least_s, max(least_s, most_s))
+
+    def _by_wall_clocks_s(self, scan: Queued, ended_s: float) -> float:
+        """The stores that can read its start may just be out of reach, and a status cannot wait for them."""
+        began_s, accepted_s = scan.last_frame.unix_s, scan.header.accepted_at or 0
+        if began_s < accepted_s - _SKEW_S or all(store.hears_us for store in self._fleet.stores.values()):
+            return math.inf
+        return ended_s - began_s
 
     @property
     def _has_heard_the_stores(self) -> bool:

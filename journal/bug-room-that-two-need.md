@@ -21,8 +21,6 @@ That happens only if a store is away, and the others cannot hold both the second
 
 ## Third copies stop at 90%
 
-**This is still open.** An attempt let a scan that had just ended pass the mark, but not during an outage or a drain. Busy stores have many such scans waiting, though.
+[This was fixed later](bug-third-copies-stop-at-the-mark.md). A first attempt let a scan that had just ended pass the mark, but not during an outage or a drain. Busy stores have many such scans waiting, though.
 Their third copies filled six stores from 86% to over 99%. The next outage then had no room for second copies or for a new scan, and
 `test_new_scans_are_accepted_during_a_long_outage_and_the_stores_are_level_after_it` failed. The attempt was undone.
-
-A fix must either admit scans for three copies, or give third copies back when their room is needed.

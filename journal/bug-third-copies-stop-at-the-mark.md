@@ -8,6 +8,10 @@ The manual of 0.9.0 admitted it, and a model that collected such admissions list
 
 **Fix.** Once the audits have nothing else to do, the leader adds up the copies that are lacking. If all fit, they pass the mark. They do not while a store is silent, since it may return.
 
-**Cost.** Such stores refuse new scans sooner. Sizes are reckoned without compression, so some copies that would just fit still wait. That none passes the mark unless all fit keeps an expected failure.
+**The second fix.** That left stores with room for only some at 90%. The last tenth is kept for the second copies that a store's loss would cost, and each third copy makes that need smaller.
+So scans now pass the mark for as long as what is left would do: with n stores, (n - 1) times the room must be three times the bytes that still have two copies.
+Twice is enough if data lies evenly. With that, six stores that were 68% to 74% full left up to 10 blobs on one machine after a loss.
 
-**Test.** `test_third_copies_pass_the_high_water_mark_if_all_of_them_fit`.
+**Cost.** Such stores refuse new scans sooner. Sizes are reckoned without compression, so some copies that would just fit still wait.
+
+**Tests.** `test_third_copies_pass_the_high_water_mark_as_far_as_they_leave_room_for_repairs`, `test_the_third_copies_that_fit_leave_room_for_the_second_copies_of_a_lost_store`.

@@ -158,19 +158,37 @@ async def test_copies_of_a_store_that_is_gone_for_good_are_made_past_the_high_wa
     assert not stage.single_copies() and "no_room_for_repairs" not in stage.alarms()
 
 
-@pytest.mark.parametrize(("fill", "all_fit"), [(0.63, True), (0.7, False)])
-async def test_third_copies_pass_the_high_water_mark_if_all_of_them_fit(fill, all_fit):
+async def with_third_copies(fill):
     stage = await filled(6, fill)
     audits = stage.farm.audits
     audits.survey_due = False
-    while scan_id := audits.begin_next(math.inf):
-        await stage.caretaker.take(scan_id, stage.caretaker.on_stores)
-    assert "no_room_for_third_copies" in stage.alarms()
-    stage.farm.upkeep.look_for_room()
-    await stage.audit_all()
+    for _ in range(2):
+        while scan_id := audits.begin_next(math.inf):
+            await stage.caretaker.take(scan_id, stage.caretaker.on_stores)
+        assert stage.farm.findings.may_pass_mark or "no_room_for_third_copies" in stage.alarms()
+        stage.farm.upkeep.look_for_room()
+        await stage.audit_all()
+    return stage
+
+
+@pytest.mark.parametrize(
+    ("fill", "all_fit", "some_pass"), [(0.63, True, True), (0.7, False, True), (0.8, False, False)]
+)
+async def test_third_copies_pass_the_high_water_mark_as_far_as_they_leave_room_for_repairs(fill, all_fit, some_pass):
+    stage = await with_third_copies(fill)
     assert (min(len(record.holders) for scan in stage.scans for record in scan.records.values()) == 3) == all_fit
     assert ("no_room_for_third_copies" in stage.alarms()) != all_fit
-    assert (max(stage.fills()) > 0.905) == all_fit
+    assert (max(stage.fills()) > 0.905) == some_pass
+
+
+@pytest.mark.parametrize(("fill", "lost"), [(0.68, "s3"), (0.7, "s0")])
+async def test_the_third_copies_that_fit_leave_room_for_the_second_copies_of_a_lost_store(fill, lost):
+    stage = await with_third_copies(fill)
+    stage.disks.silent.add(lost)
+    stage.wait(4)
+    stage.farm.upkeep.draining_requested(lost, True)
+    await stage.audit_all()
+    assert all(len({*record.holders} - {lost}) >= 2 for scan in stage.scans for record in scan.records.values())
 
 
 async def test_an_abandoned_scan_keeps_no_data_on_one_machine():

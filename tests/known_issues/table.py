@@ -6,9 +6,6 @@ The names of plain tests say what should hold, and does not.
 from tests.known_issues.rows import Plain, shared
 
 OPEN_BUGS = {
-    "Third copies can wait": [
-        Plain("test_copies.py::test_stores_that_are_nine_tenths_full_take_the_third_copies_that_fit"),
-    ],
     "Two senders can mix one scan": [
         *shared("detectors/two_senders_mix_one_scan"),
         Plain("test_senders.py::test_a_retake_in_large_batches_gives_no_slice"),

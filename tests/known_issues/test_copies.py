@@ -1,24 +1,9 @@
 """Copies and rebuilds."""
 
-import math
-
-from tests.coordinator.test_room import filled
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.system.test_lasting_order import listed_after_a_rebuild, listed_while_no_store_writes
 from tests.system.test_rebuilding import running
 from tests.system.test_series import random_series
-
-
-@open_bug
-async def test_stores_that_are_nine_tenths_full_take_the_third_copies_that_fit():
-    stage = await filled(6, 0.7)
-    stage.farm.audits.survey_due = False
-    while scan_id := stage.farm.audits.begin_next(math.inf):
-        await stage.caretaker.take(scan_id, stage.caretaker.on_stores)
-    stage.farm.upkeep.look_for_room()
-    await stage.audit_all()
-    with the_bug():
-        assert max(stage.fills()) > 0.905
 
 
 @open_bug

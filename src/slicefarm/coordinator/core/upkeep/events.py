@@ -61,7 +61,7 @@ class Upkeep:
         self._audits.room_seen(spaces := self.spaces())
         if self._audits.is_up_to_date:
             room_bytes = sum(max(0, space.room_bytes[Purpose.SPREAD]) for space in spaces.values())
-            for scan_id in self._findings.weigh_unspread(room_bytes):
+            for scan_id in self._findings.weigh_unspread(room_bytes, len(spaces)):
                 self._audits.add(scan_id)
 
     def archiving_requested(self, scan: Stored) -> None:

@@ -4,6 +4,9 @@ from dataclasses import dataclass, field
 
 from slicefarm.coordinator.core.upkeep.repair import Repairs
 
+_UNEVEN = 1.5
+"""The store that is lost may hold so many times its part."""
+
 
 @dataclass
 class Findings:
@@ -53,11 +56,18 @@ class Findings:
         self.only_twice.discard(name)
         self.unspread.pop(name, None)
 
-    def weigh_unspread(self, room_bytes: float) -> set[str]:
-        """Returns the scans that may pass the mark from now on. None may unless all fit.
+    def weigh_unspread(self, room_bytes: float, stores: int) -> set[str]:
+        """Returns the scans that may pass the mark from now on.
 
-        The others would stay at two copies, with no room left to replace one of those.
+        As many may as leave room to mend the others after the loss of a store. That takes one store's part of the
+        room, and two stores' parts of what has only two copies.
         """
-        before, all_fit = self.may_pass_mark, sum(size for _, size in self.unspread.values()) <= room_bytes
-        self.may_pass_mark = {scan_id for scan_id, _ in self.unspread.values() if all_fit}
+        before, self.may_pass_mark = self.may_pass_mark, set()
+        lacking_bytes = sum(size_bytes for _, size_bytes in self.unspread.values())
+        all_fit = lacking_bytes <= room_bytes
+        for scan_id, size_bytes in sorted(self.unspread.values(), key=lambda each: (each[0] not in before, each[1])):
+            room_bytes, lacking_bytes = room_bytes - size_bytes, lacking_bytes - size_bytes
+            if not all_fit and (stores - 1) * room_bytes < 2 * _UNEVEN * lacking_bytes:
+                break
+            self.may_pass_mark.add(scan_id)
         return self.may_pass_mark - before

@@ -26,7 +26,7 @@ class Purpose(enum.Enum):
     STAND_IN = enum.auto()
     """The same, for a copy on a silent store. That may well come back, so it stops at the high-water mark."""
     SPREAD = enum.auto()
-    """A third copy or one in a second rack, if all those fit. It stops at the mark only while a store is silent."""
+    """A third copy or one in a second rack that leaves room for repairs. It stops at the mark during an outage."""
     MOVE = enum.auto()
     """No copy is lacking. It stops at the mark, and leaves stalled scans their room."""
 

@@ -172,11 +172,11 @@ async def test_a_scan_that_is_deleted_during_a_rebuild_is_not_missed(monkeypatch
 
 
 @pytest.mark.parametrize("angle_deg", [None, 0.5])
-async def test_a_stalled_scans_frames_are_described_on_the_stores_until_none_of_those_can_be_of_0_9(angle_deg):
+async def test_a_stalled_scans_frames_are_described_on_the_stores_until_the_upgrade_is_final(angle_deg):
     stage, listings = Stage(), {HOLDERS[0]: Listing(set(), set(), "")}
     scan = stage.accept("g/a", replace(settings(), measured_angles=bool(angle_deg)))
     term = AsyncMock(farm=stage.farm)
-    for version, index, sidecars in (6, 0, 1), (6, 0, 1), (6, 1, 2), (7, 2, 3), (7, 3, 3):
+    for version, index, sidecars in (6, 0, 1), (7, 0, 1), (7, 1, 2), (8, 2, 3), (8, 3, 3):
         scan.take_new({f"projections/{index}": Record("f" * 32, HOLDERS, angle_deg=angle_deg)})
         stage.farm.upkeep.scan_halted(scan)
         term.stores.handshake.version = version
@@ -184,9 +184,10 @@ async def test_a_stalled_scans_frames_are_described_on_the_stores_until_none_of_
         assert term.stores.put_copy.await_count - 1 == len(sound_copies(listings, "winners")) == sidecars
 
 
-@pytest.mark.parametrize("version", [6, 7])
-async def test_each_leader_prepares_a_stalled_scan_anew_while_one_of_0_9_may_have_led_in_between(version):
+@pytest.mark.parametrize("version", [6, 7, 8])
+async def test_each_leader_prepares_a_stalled_scan_anew_while_an_earlier_release_may_have_led_in_between(version):
     scan = (stage := Stage()).accept("g/a", settings())
+    stage.farm.catalog.change_header(scan, is_labelled=True)  # As 0.10.0 marks it, even before a return to 0.9.0.
     scan.take_new({"projections/0": Record("f" * 32, HOLDERS)})
     stage.farm.upkeep.scan_halted(scan)
     (term := AsyncMock(farm=stage.farm)).stores.handshake.version = version
@@ -195,13 +196,13 @@ async def test_each_leader_prepares_a_stalled_scan_anew_while_one_of_0_9_may_hav
     assert not stage.farm.planner.has_work(scan.name, scan.header)
     stage.settle()
     async with next_term(stage) as term:
-        assert term.farm.planner.has_work(scan.name, (await term.entry(scan.name)).header) == (version == 6)
+        assert term.farm.planner.has_work(scan.name, (await term.entry(scan.name)).header) == (version < 8)
 
 
 async def test_the_angles_of_a_scan_that_never_stalls_go_to_the_stores_once_the_upgrade_is_final():
     stage, listings = Stage(), {HOLDERS[0]: Listing(set(), set(), "")}
     scan, term = stage.accept("g/a", replace(settings(), measured_angles=True)), AsyncMock(farm=stage.farm)
-    for index, (version, sidecars) in enumerate([(6, 0), (7, 1), (7, 1)]):
+    for index, (version, sidecars) in enumerate([(7, 0), (8, 1), (8, 1)]):
         scan.take_new({f"projections/{index}": Record("f" * 32, HOLDERS, angle_deg=0.5)})
         term.stores.handshake.version = version
         await declare(term, scan, listings)

@@ -131,7 +131,9 @@ class Header(msgspec.Struct, frozen=True):
     recipe_format: int = RECIPE_FORMAT
     """What its settings meant when it was accepted. `old_formats` turns older ones into today's."""
     is_labelled: bool = False
-    """Its manifest has a `Label`. Until it has one: its sidecars lack nothing that release 0.9.0 left out."""
+    """Its manifest has a `Label`. It means nothing while there is no manifest."""
+    is_prepared: bool = False
+    """Its sidecars lack nothing that the releases before cluster version 8 left out."""
     deleted_at: LedgerMoment | None = None
     """Releases up to 0.8.0 noted none."""
     software: str = ""

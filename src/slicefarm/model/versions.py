@@ -10,8 +10,8 @@ version by *finalising* the upgrade. Versions are numbered like the formats of f
 5   The ledger and its callers' marks have a lineage. This is release 0.8.0.
 6   Nodes shake hands, and the ledger holds the cluster version. This is release 0.9.0.
 7   A series may have `earlier_projections`, `absent_projections` and incomplete re-runs. The engine is `fourier-9`.
-    All nodes save and repair sidecars, and stores keep each other's receipts. This is release 0.10.0.
-8   The engine is `fourier-10`.
+    This is release 0.10.0.
+8   The engine is `fourier-10`. All nodes save the same sidecars, and stores keep each other's receipts.
 """
 
 from typing import NamedTuple
@@ -34,8 +34,8 @@ class Span(NamedTuple):
 KNOWN = Span(6, 8)
 PARTS_OF_SERIES = 7
 EDITIONS_OF_LINKS = 7
-SECOND_RECEIPTS = 7
-SIDECARS = 7
+SECOND_RECEIPTS = 8
+SIDECARS = 8
 
 
 class NodeVersion(msgspec.Struct, frozen=True):

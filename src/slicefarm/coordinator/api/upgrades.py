@@ -45,7 +45,7 @@ async def finalize(term: Term, _: web.Request) -> web.Response:
     term.farm.staffing.engine = engines[version_at(version)]
     if version > found.version:
         log.info("The cluster has version %d now.", version, extra={"event": "finalized", "version": version})
-        for scan_id in term.farm.catalog.running:  # Stores of 0.9.0 may have taken frames of theirs.
+        for scan_id in term.farm.catalog.running:  # Earlier releases' stores may have taken frames of theirs.
             term.farm.audits.add(scan_id)
         await _survey(term)  # Its greetings tell the other nodes.
     return json_response(replace(found, version=version))

@@ -1,7 +1,7 @@
 """Keeps what the stores know of a scan that has not ended up to date. They write its first declaration themselves.
 
-Release 0.9.0 writes no sidecars, and repairs none. So until the upgrade is final, only the leader that has prepared a
-scan for `rebuild` counts on that.
+Release 0.9.0 writes no sidecars and repairs none, and 0.10.0 leaves some out. So until the upgrade is final, only the
+leader that has prepared a scan for `rebuild` counts on that.
 """
 
 import contextlib
@@ -37,7 +37,7 @@ async def declare(term: Term, scan: Stored, listings: Mapping[str, Listing]) -> 
     if term.farm.catalog.indexes.may_lack_records(header) and not sound_copies(listings):
         return  # It may have been deleted since the backup, and a new folder would contradict that.
     lacking, is_final = list[BlobBatch](), term.stores.handshake.version >= SIDECARS
-    is_unprepared = takes_frames(header) and not header.is_labelled
+    is_unprepared = takes_frames(header) and not header.is_prepared
     if is_unprepared and not (is_final and header.software):
         _owe_publications(term, scan)
     is_due = is_unprepared and (header.phase == "stalled" or (is_final and scan.declared.measured_angles))
@@ -76,7 +76,7 @@ def _frames_among(records: Mapping[str, Record]) -> dict[str, Record]:
 
 
 def _owe_publications(term: Term, scan: Stored) -> None:
-    """A leader of 0.9.0 may have given them to a reader."""
+    """A leader of an earlier release may have given them to a reader."""
     if scan not in _publications_owed:
         _publications_owed.add(scan)
         slices = (int(slot.removeprefix("slices/")) for slot in scan.records if slot.startswith("slices/"))

@@ -158,7 +158,7 @@ class Upkeep:
 
     def scan_prepared(self, scan: Stored, for_good: bool) -> None:
         if for_good:
-            self._catalog.change_header(scan, is_labelled=True)
+            self._catalog.change_header(scan, is_prepared=True)
         else:
             self._findings.prepared.add(scan.id)
 

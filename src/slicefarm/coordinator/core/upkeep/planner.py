@@ -161,7 +161,7 @@ class Planner:
         """Whether a stored scan needs an audit, whatever the stores hold."""
         return (
             (header.ended and not (header.manifest and header.is_labelled))
-            or (takes_frames(header) and not (header.is_labelled or header.id in self._findings.prepared))
+            or (takes_frames(header) and not (header.is_prepared or header.id in self._findings.prepared))
             or has_stale_summary(header)
             or name in self._losses
         )

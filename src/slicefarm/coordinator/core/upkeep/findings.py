@@ -31,7 +31,7 @@ class Findings:
     handed_over: dict[str, dict[str, str]] = field(default_factory=dict)
     """By a scan's id, the summaries with which draining stores have nothing more of it to move."""
     prepared: set[str] = field(default_factory=set)
-    """The ids of stalled scans whose sidecars are complete, though a return to an earlier release could still change that."""
+    """The ids of stalled scans whose sidecars are complete, though going back a release could still change that."""
     uncallable: dict[str, str] = field(default_factory=dict)
     """Why the leader's calls fail, by the store."""
     without_archive: dict[str, str] = field(default_factory=dict)

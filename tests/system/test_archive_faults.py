@@ -24,7 +24,7 @@ from tests.waiting import eventually
 def test_an_archive_that_is_replaced_half_way_loses_nothing(start_farm, tmp_path):
     farm = start_farm(archive_dir=(folder := tmp_path / "archive"))
     farm.run(scan := random_scan())
-    eventually(lambda: farm.cluster()["audits_pending"] == 0)
+    farm.settle()
     blob = next(blob for blob in blobs_on(farm) if blob.name.startswith("slices"))
     (folder / blob.folder.name / blob.name).mkdir(parents=True)  # One write fails, as on a file system that fills up.
     archive(farm, scan)
@@ -89,7 +89,6 @@ def test_copies_on_a_store_that_returns_mend_the_archive_before_they_are_dropped
     settled(farm, scan := random_scan())
     shutil.copytree(blobs := Path(farm.nodes["store-0"]["data_dir"], "blobs"), tmp_path / "old")
     archived(farm, scan)
-    settled(farm)
     farm.kill("coordinator-0"), farm.kill("store-0")
     for file in list(folder.glob("**/*.*" if whole_folder else "**/projections.1.*")):
         file.unlink() if whole_folder else flip(file)

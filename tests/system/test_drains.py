@@ -12,7 +12,7 @@ from slicefarm.model.messages.stores import DRAINS_VALID_S
 from slicefarm.model.sidecars import is_sidecar
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
-from tests.system.test_retention import blobs_on
+from tests.system.test_retention import blobs_on, but_winners
 from tests.waiting import eventually
 
 
@@ -69,7 +69,7 @@ def test_a_frame_that_was_being_written_as_its_store_was_paused_and_drained_gets
         farm.signal("store-2", signal.SIGCONT)
         assert reply.result().status_code == 201 or farm.put(scan, kind, index).status_code == 201
     assert [frames_on(farm, name) for name in peers] == [1, 1]
-    assert [len(blobs_on(farm, name)) for name in peers] == [2, 2]  # With its declaration.
+    assert [len(but_winners(blobs_on(farm, name))) for name in peers] == [2, 2]  # With its declaration.
     farm.restart("coordinator-0")
     eventually(lambda: not blobs_on(farm, "store-2"))
 

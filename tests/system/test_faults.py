@@ -74,7 +74,7 @@ def test_a_coordinator_killed_mid_scan_loses_no_task_and_little_work(start_farm,
 
     farm.check(scan)
     eventually(lambda: len(farm.workers()) == 3 and farm.total("leased_rows") == 0)
-    assert scan.updates <= farm.total("updates") < 1.05 * scan.updates, farm.cluster()["counters"]
+    assert scan.updates <= sum(farm.final("updates").values()) < 1.05 * scan.updates, farm.cluster()["counters"]
 
 
 def test_a_read_that_a_standby_passed_to_a_paused_leader_is_answered_once_it_has_taken_over(start_farm):

@@ -24,7 +24,7 @@ from tests.system.farm import Farm, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_loss import copies_of
 from tests.system.test_reruns import rerun
-from tests.system.test_retention import archived, blobs_on
+from tests.system.test_retention import archived, blobs_on, but_winners
 from tests.upgrade.test_released_data import reopened
 from tests.waiting import eventually
 
@@ -158,6 +158,7 @@ def test_scans_that_a_restored_ledger_has_forgotten_are_named_until_they_are_rem
     folder, archive = tmp_path / "farm", tmp_path / "archive"
     with running(folder, archive) as farm:
         farm.run(random_scan())
+        farm.settle()
     shutil.copytree(folder / "ledger-0", tmp_path / "backup")
     before = set(folder.glob("store-*/blobs/*"))
     with running(folder, archive) as farm:
@@ -183,7 +184,7 @@ def test_scans_that_a_restored_ledger_has_forgotten_are_named_until_they_are_rem
 def test_what_a_damaged_ledger_has_lost_is_made_again_from_its_other_records_and_a_spare_manifest(tmp_path, damaged):
     with running(folder := tmp_path / "farm", None) as farm:
         farm.run(scan := random_scan())
-        eventually(lambda: not farm.cluster()["audits_pending"])
+        farm.settle()
         os.kill(farm.nodes["worker-0"]["pid"], signal.SIGSTOP)
         rerun(farm, scan, center=7)  # That keeps the list in the ledger.
         farm.kill("worker-0")
@@ -215,12 +216,12 @@ def test_a_scan_that_cannot_be_loaded_raises_an_alarm_and_keeps_two_copies(tmp_p
     with running(folder := tmp_path / "farm", None) as farm:
         farm.open(scan := random_scan())
         farm.send(scan, scan.slots[:5])
-        first = blobs_on(farm)[0]
+        first = but_winners(blobs_on(farm))[0]
     damage(folder, "%/settings")
     with running(folder, None) as farm:
         eventually(lambda: scan.name in warning(farm, "data_unreachable"))
         first.unlink()
-        eventually(lambda: len(blobs_on(farm)) == 12, NEXT_SEARCH_S)  # With its declaration.
+        eventually(lambda: len(but_winners(blobs_on(farm))) == 12, NEXT_SEARCH_S)  # With its declaration.
         assert farm.ask("DELETE", scan_path(scan.name)).ok
         eventually(lambda: not warning(farm, "data_unreachable") and not blobs_on(farm))
 

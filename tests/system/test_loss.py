@@ -13,7 +13,7 @@ from tests.system.commands import refusal, succeeds
 from tests.system.farm import found_in, problem_code, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_reruns import as_if_sent, rerun
-from tests.system.test_retention import archived, blobs_on
+from tests.system.test_retention import archived, blobs_on, but_winners
 from tests.waiting import eventually
 
 
@@ -21,13 +21,11 @@ def settled(farm, *scans):
     """Runs the scans, and leaves each of their blobs on just two stores."""
     for scan in scans:
         farm.run(scan)
-    farm.settle(lambda: all(blobs_kept_twice(copies_of(farm, scan, "")) for scan in scans))
+    farm.settle(lambda: all(are_in_pairs(copies_of(farm, scan, "")) for scan in scans))
 
 
-def blobs_kept_twice(copies):
-    """Their names, or none unless each has just two copies."""
-    counts = Counter(copy.name for copy in copies)
-    return sorted(counts) if set(counts.values()) == {2} else []
+def are_in_pairs(copies):
+    return set(Counter(copy.name for copy in copies).values()) == {2}
 
 
 def copies_of(farm, scan, prefix):
@@ -65,8 +63,7 @@ def test_a_false_slice_with_sound_checksums_is_never_taken_for_a_copy(start_farm
         (liar / "blobs" / lost.folder.name / lost.name).write_bytes(false)
         for store in (lost.store, third):
             farm.restart(store)
-        eventually(lambda true=true: [each.read_bytes() for each in copies_of(farm, scan, "slices.3.")] == [true] * 2)
-        eventually(lambda: farm.cluster()["audits_pending"] == 0)
+        farm.settle(lambda true=true: [each.read_bytes() for each in copies_of(farm, scan, "slices.3.")] == [true] * 2)
     farm.check(scan)
 
 
@@ -137,7 +134,7 @@ def test_lost_slices_of_a_scan_and_of_its_rerun_come_back_with_the_same_digests(
     settled(farm, scan := random_scan(rows=20))
     rerun(farm, scan, center=7, row_range=[3, 14])
     farm.check(again := as_if_sent(scan, rows=slice(3, 14), center=7))
-    settled(farm)
+    farm.settle()
     published = [farm.publications(each) for each in (scan, again)]
     for copy in copies_of(farm, scan, ("slices.2.", "slices.17.")) + copies_of(farm, again, "slices."):
         copy.unlink()
@@ -145,6 +142,7 @@ def test_lost_slices_of_a_scan_and_of_its_rerun_come_back_with_the_same_digests(
     farm.check(again)
     succeeds(*ready(farm))
     assert [farm.publications(each) for each in (scan, again)] == published
+    farm.settle()
     assert (len(copies_of(farm, scan, "slices.")), len(copies_of(farm, again, "slices."))) == (40, 22)
     assert farm.cluster()["counters"]["mismatched_results"] == 0
 
@@ -167,8 +165,7 @@ def test_silent_stores_make_data_unreachable_and_old_scans_are_copied_only_after
         return [copy for copy in copies_of(farm, scan, "") if copy.store != first]
 
     def is_mended(scan, blobs):
-        """A slow or killed store may cost a frame its receipt. The leader then adds a list of winners."""
-        return sum(not name.startswith("winners.") for name in blobs_kept_twice(copies_elsewhere(scan))) == blobs
+        return are_in_pairs(copies := copies_elsewhere(scan)) and len(but_winners(copies)) == 2 * blobs
 
     farm.kill(first)
     eventually(lambda: is_mended(running, len(running.slots)))  # A frame less, and its declaration.

@@ -19,7 +19,7 @@ def manifests(farm, *stores):
 
 def settled(farm):
     """Returns the two copies of the only scan's manifest."""
-    eventually(lambda: farm.cluster()["audits_pending"] == 0 and len(manifests(farm)) == 2)
+    farm.settle(lambda: len(manifests(farm)) == 2)
     first, second = manifests(farm)
     assert first.name == second.name
     return first, second

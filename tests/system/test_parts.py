@@ -68,7 +68,7 @@ def test_each_byte_crosses_once_and_a_reader_who_follows_needs_only_the_last_par
         assert all(are_sectors(blobs := finish(farm, scan)))
         assert volume.result().tobytes() == scan.reference.tobytes()
     assert list(map(is_part, came)) == [True] * scan.rows
-    assert farm.total("returned_bytes") < 1.2 * sum(map(len, blobs))
+    assert sum(farm.final("returned_bytes").values()) < 1.2 * sum(map(len, blobs))
 
 
 def test_a_reader_who_waits_for_one_slice_fetches_its_early_parts_and_no_others(start, monkeypatch):
@@ -104,7 +104,7 @@ def test_a_successor_sends_only_what_was_not_saved(start):
     scan = mostly_sent(farm := start())
     farm.kill(lost := max(farm.workers().values(), key=lambda worker: worker["leased_rows"])["name"])
     assert all(are_sectors(blobs := finish(farm, scan)))
-    sent_bytes = sum(worker["returned_bytes"] for name, worker in farm.workers().items() if name != lost)
+    sent_bytes = sum(sent for name, sent in farm.final("returned_bytes").items() if name != lost)
     assert sent_bytes < 0.9 * sum(map(len, blobs))
 
 

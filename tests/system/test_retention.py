@@ -27,6 +27,11 @@ def blobs_on(farm, *names):
     return [blob for store in stores for blob in copies_in(Path(store["data_dir"]))]
 
 
+def but_winners(copies):
+    """A running scan gets lists of winners by chance, whenever a slow or killed store may have cost a receipt."""
+    return [copy for copy in copies if not copy.name.startswith("winners.")]
+
+
 def archive(farm, scan):
     return farm.ask("POST", f"{scan_path(scan.name)}/archive")
 
@@ -35,7 +40,7 @@ def archived(farm, scan):
     assert archive(farm, scan).status_code == 200
     eventually(lambda: farm.status(scan)["archive"] == "done" and not blobs_on(farm))
     # The stores are also empty just before the manifest passes through one, on its way to the archive.
-    eventually(lambda: not farm.cluster()["audits_pending"] and not blobs_on(farm))
+    farm.settle(lambda: not blobs_on(farm))
 
 
 def restart_with(farm, name, change):
@@ -85,8 +90,8 @@ def test_an_archived_scan_frees_the_stores_and_stays_readable_and_rerunnable(sta
 def test_stores_are_not_freed_until_the_archive_works_and_a_bad_copy_is_not_archived(start_farm, tmp_path):
     farm = start_farm(archive_dir=(folder := tmp_path / "archive"))
     farm.run(scan := random_scan())
-    copies = 2 * (len(scan.slots) + scan.rows + 1)  # With the manifest. A hedged write leaves a third for a while.
-    eventually(lambda: len(blobs_on(farm)) == copies and farm.cluster()["audits_pending"] == 0)
+    copies = 2 * (len(scan.slots) + scan.rows + 1)  # With the manifest.
+    farm.settle(lambda: len(blobs_on(farm)) == copies)
     folder.rename(tmp_path / "mended")
     archive(farm, scan)
     eventually(lambda: any("Archiving is held up" in warning for warning in farm.status(scan)["warnings"]))
@@ -135,9 +140,9 @@ def test_a_store_and_a_worker_that_were_drained_during_a_scan_can_be_taken_away(
     eventually(lambda: farm.cluster()["stores"][0]["scans_to_move"] == 0)
     assert not blobs_on(farm, "store-0")
     eventually(lambda: farm.total("healthy") == 2)  # Until they report, the new leader lists them without figures.
-    updates = farm.workers()["worker-0"]["updates"]
+    updates = farm.final("updates")["worker-0"]
     farm.run(random_scan(rows=32))
-    assert farm.workers()["worker-0"]["updates"] == updates
+    assert farm.final("updates")["worker-0"] == updates
 
     for node in ("store-0", "store-1"):  # The second shows that everything has two copies without the first.
         farm.kill(node)
@@ -188,7 +193,7 @@ def test_a_scan_that_waits_for_a_hung_archive_is_drained_meanwhile(start_farm, t
     scans = [random_scan(), random_scan(), waiting := random_scan()]
     for scan in scans:
         farm.run(scan)
-    eventually(lambda: farm.cluster()["audits_pending"] == 0)
+    farm.settle()
     ids = {scan.name: farm.get(f"{scan_path(scan.name)}/recipe").json()["id"] for scan in scans}
 
     def held(scan, *stores):

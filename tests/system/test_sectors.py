@@ -141,7 +141,7 @@ def test_damaged_sums_that_a_preview_finds_are_made_again_at_once(start_farm, tm
     farm.open(scan)
     farm.send(scan, [slot for slot in scan.slots if slot not in CLOSING])
     eventually(lambda: farm.total("updates") >= scan.updates)
-    summed = farm.total("updates")
+    summed = sum(farm.final("updates").values())
     assert empty_the_nameless_files(folder)
 
     def previews_until_summed_again():

@@ -239,7 +239,7 @@ def test_lost_slices_of_a_volume_are_recomputed(start_farm):
     begin(farm, series := random_series(36, max_projections=36))
     send(farm, series, range(36))
     farm.wait(series)
-    eventually(lambda: not farm.cluster()["audits_pending"])
+    farm.settle()
     for copy in blobs_on(farm):
         if copy.name.startswith(("slices.4.", "slices.8.")):
             copy.write_bytes(b"rot")

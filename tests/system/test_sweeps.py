@@ -138,7 +138,7 @@ def test_each_tilt_of_a_sweep_has_the_centre_that_is_found_with_it(start_farm, t
         expected = farm.slice(whole.name, 0).tobytes()
         assert farm.slice(swept.name, index).tobytes() == expected == np.load(out)[index].tobytes()
     assert len(centers) == len(tilts)
-    settled(farm)
+    farm.settle()
     for copy in copies_of(farm, swept, "slices.0."):
         copy.unlink()
     assert farm.slice(swept.name, 0).tobytes() == np.load(out)[0].tobytes()
@@ -217,11 +217,11 @@ def test_lost_slices_are_recomputed_with_the_lent_flats_for_as_long_as_those_exi
     settled(farm, scan := random_scan(), lender := random_scan(flats=3, angles=5))
     rerun(farm, scan, flats_from=lender.name)
     farm.check(again := with_flats_of(lender, scan))
-    settled(farm)
+    farm.settle()
     for copy in copies_of(farm, again, "slices."):
         copy.unlink()
     farm.check(again)
-    settled(farm)
+    farm.settle()
     assert farm.cluster()["counters"]["mismatched_results"] == 0
 
     farm.ask("DELETE", scan_path(lender.name))

@@ -27,7 +27,7 @@ def running(folder, stores, workers=1, **plan):
 
 def delete(farm, *scans):
     assert all(farm.ask("DELETE", scan_path(scan.name)).ok for scan in scans)
-    eventually(lambda: not blobs_on(farm) and not farm.cluster()["audits_pending"])
+    farm.settle(lambda: not blobs_on(farm))
 
 
 def change_disk(farm, store, old=None):
@@ -58,6 +58,7 @@ def test_a_rebuild_knows_a_deletion_after_every_disk_has_been_replaced(tmp_path)
 def test_an_old_disk_lets_go_of_a_deleted_scan_although_another_store_has_a_new_disk(tmp_path, was_archived):
     with running(folder := tmp_path / "farm", stores=3) as farm:
         farm.run(scan := random_scan())
+        farm.settle()
         holder = blobs_on(farm)[0].store
     shutil.copytree(folder / holder, old := tmp_path / "old")
     with running(folder, stores=3, archive_dir=folder / "archive" if was_archived else None) as farm:

@@ -99,6 +99,7 @@ def test_two_disks_from_before_a_deletion_keep_the_scan_since_they_may_be_the_re
     """Up to the second stop, these are also the very steps by which two stores of a real cluster get old disks."""
     with with_stores(folder := tmp_path / "farm", 4) as farm:
         farm.run(scan := random_scan())
+        farm.settle()
         holders = sorted(copy.store for copy in blobs_on(farm) if copy.name.startswith("flats.0."))[:2]
     shutil.copytree(folder, before := tmp_path / "before")
 

@@ -10,7 +10,7 @@ from playwright.sync_api import expect
 
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
-from tests.system.test_loss import copies_of
+from tests.system.test_loss import copies_of, settled
 from tests.waiting import eventually
 
 BUSY = re.compile(r"compute ([5-9]\d|100)%")
@@ -98,7 +98,7 @@ def test_a_store_that_reports_but_cannot_write_is_not_called_well(start_farm, vi
 
 def test_lost_data_raises_an_alarm_that_names_the_scan(start_farm, visitor):
     farm = start_farm()
-    farm.run(scan := random_scan())
+    settled(farm, scan := random_scan())
     page = visitor.open(farm)
     for copy in copies_of(farm, scan, "flats.0."):
         copy.unlink()

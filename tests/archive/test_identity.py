@@ -189,6 +189,23 @@ def test_stores_that_note_their_seals_at_the_same_time_lose_none(archive):
     assert identity(archive).owner().seals.keys() == {"ledger", *names}
 
 
+def test_a_store_goes_on_trying_for_as_long_as_others_win(archive, monkeypatch):
+    def put_if(folder, *given, put_if=FolderArchive.put_if):
+        if others:
+            with monkeypatch.context() as patch:
+                patch.setattr(FolderArchive, "put_if", put_if)
+                note(others.pop())
+        return put_if(folder, *given)
+
+    def note(name):
+        identity(archive).claim(Places({"original"}, {"ledger": {"seal"}, name: {name}}))
+
+    others = [f"store-{number}" for number in range(30)]
+    monkeypatch.setattr(FolderArchive, "put_if", put_if)
+    note("last")
+    assert not others and "last" in identity(archive).owner().seals
+
+
 @pytest.mark.parametrize("loss", ["its draft is gone", "the file has changed"])
 def test_a_store_that_has_lost_a_race_leaves_the_next_ones_draft_alone(archive, monkeypatch, loss):
     """Or two that sync slowly would remove each other's for ever."""

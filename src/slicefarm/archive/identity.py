@@ -10,10 +10,10 @@ has left in the file since. Where such a copy is not ruled out, erasing waits fo
 """
 
 import errno
-import itertools
 import random
 import re
 import time
+from collections import Counter
 
 import msgspec
 
@@ -135,14 +135,15 @@ class Identity:
 
     def note(self, places: Places, is_proven: bool = False, spent_word: int | None = None) -> OSError | None:
         """Returns why the file is not up to date."""
-        tries = itertools.count(1)
+        tries = Counter[bytes]()  # By the file's content, since losing to another store is no fault of the archive.
         while True:
             owner, began = _owner_in(content := self.archive.get(self.name)), time.monotonic()
             noted = _noted(owner, self.archive.location, places, is_proven, spent_word)
             try:
                 if noted == owner or self.archive.put_if(self.name, content, msgspec.msgpack.encode(noted)):
                     return None
-                if next(tries) == _MOST_TRIES:
+                tries[content] += 1
+                if tries[content] == _MOST_TRIES:
                     raise OSError(errno.EPERM, "Every attempt to replace it was turned down")
             except OSError as error:
                 # Its owner must be able to make room in a full archive. Nothing can be erased from a read-only one.

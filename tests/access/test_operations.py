@@ -108,7 +108,7 @@ def test_a_token_is_hidden_however_a_message_quotes_it(quoted):
 def test_a_node_refuses_a_folder_from_a_later_version_and_leaves_it_alone(farm, tmp_path, role):
     text, config = farm.file.with_name("config.toml").read_text(), load_config(farm.file.with_name("config.toml"))
     node = next(node for node in config.nodes if node.name == f"{role}-0")
-    assert read_file(farm.file.parent / node.name / STAMP_FILE, int) == KNOWN.newest
+    eventually(lambda: read_file(farm.file.parent / node.name / STAMP_FILE, int) == KNOWN.newest)  # Once it has heard.
     write_file(tmp_path / node.name / STAMP_FILE, KNOWN.newest + 1)
     with Ports() as ports:
         moved = text.replace(str(farm.file.parent), str(tmp_path))

@@ -5,13 +5,6 @@ INSTALLED := .venv/installed
 # Installing also compiles the kernel, in place.
 BUILT_FROM := pyproject.toml setup.py $(shell find src -name '*.[ch]')
 PIP_INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --editable
-# Each test process runs clusters of several processes, so more than these only get in each other's way.
-JOBS ?= $(shell n=$$(nproc); echo $$((n >= 24 ? 12 : n > 8 ? 8 : n)))
-# These hold a cluster of 15 processes to promises in seconds, so on a small machine nothing else runs beside them.
-TIMED := tests/checker/test_fault_runs.py
-TIMED_JOBS ?= $(shell n=$$(nproc); echo $$((n >= 16 ? 3 : 1)))
-# The scripts of open bugs that depend on timing mostly wait. They get about four cores each.
-BUG_JOBS ?= $(shell n=$$(nproc); echo $$((n >= 32 ? 8 : n >= 8 ? n / 4 : 1)))
 
 .PHONY: demo tools compiled quick test lint
 
@@ -28,12 +21,8 @@ compiled: $(INSTALLED)
 quick: compiled
 	$(BIN)/pytest -n auto --maxprocesses 24 --dist worksteal -rfE --quick -m 'not timed'
 
-# pytest exits with 5 if it finds no test, as when no timed bug is open.
 test: tools compiled
-	status=0; \
-	$(BIN)/pytest -n $(TIMED_JOBS) $(TIMED) || status=1; \
-	$(BIN)/pytest -n $(BUG_JOBS) --dist worksteal -m timed tests/known_issues || [ $$? = 5 ] || status=1; \
-	$(BIN)/pytest -n $(JOBS) --dist worksteal -m 'not timed' --ignore $(TIMED) && exit $$status
+	$(BIN)/python -m tests.stages
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check .

@@ -70,8 +70,8 @@ def pytest_collection_modifyitems(config, items):
     items[:] = ordered + items[taken:]
 
 
-def pytest_collection_finish(session):
-    if hasattr(session.config, "workerinput"):
+def pytest_configure(config):
+    if hasattr(config, "workerinput"):
         os.setsid()  # Linux shares cores by session. All these processes together would get as much as one node.
 
 

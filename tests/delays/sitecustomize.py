@@ -7,13 +7,13 @@ import sys
 import time
 
 
-def delay_writes(is_chosen):
+def delay_writes(is_chosen, least_s=0.5):
     """For longer than a hedge waits, so the copy lands after two others."""
     from slicefarm.store.keeping.disk import Disk
 
     def write(disk, scan_id, blobs, write=Disk.write):
         if is_chosen(blobs):
-            time.sleep(random.uniform(0.5, 1.2))
+            time.sleep(random.uniform(least_s, 1.2))
         write(disk, scan_id, blobs)
 
     Disk.write = write
@@ -23,9 +23,18 @@ def writes():
     delay_writes(lambda _: random.random() < 0.05)
 
 
+def has_manifest(blobs):
+    return any(name.startswith("manifest.") for name in blobs)
+
+
 def manifests():
     """The last write of a scan, on one store."""
-    delay_writes(lambda blobs: "store-0" in sys.orig_argv and any(name.startswith("manifest") for name in blobs))
+    delay_writes(lambda blobs: "store-0" in sys.orig_argv and has_manifest(blobs))
+
+
+def spares():
+    """On all stores, so that the ledger keeps a spare manifest."""
+    delay_writes(has_manifest, least_s=1.1)
 
 
 def reports():
@@ -55,4 +64,4 @@ def loops():
 
 if "--config" in sys.orig_argv and {"store", "worker", "coordinator", "ledger"} & {*sys.orig_argv}:
     for kind in os.environ["SLICEFARM_TEST_DELAYS"].split(","):
-        {"writes": writes, "manifests": manifests, "reports": reports, "loops": loops}[kind]()
+        {each.__name__: each for each in (writes, manifests, spares, reports, loops)}[kind]()

@@ -5,6 +5,7 @@ import io
 import json
 import os
 import subprocess
+import tempfile
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
@@ -15,6 +16,9 @@ import numpy as np
 import psutil
 import requests
 
+from slicefarm.ledger.client import open_ledger
+from slicefarm.model.config import Node, load_config
+from slicefarm.net.event_loop import run_loop
 from slicefarm.store.measuring.heartbeat import _QUIET_S
 from tests.waiting import eventually
 
@@ -184,6 +188,17 @@ class Farm:
             return writing(after := self.fresh()) == writing(before) and not after["audits_pending"] and condition()
 
         eventually(is_at_rest, patience_s)
+
+    def drop_spare_manifests(self):
+        """For a test that destroys manifests. The ledger keeps a spare of each that took over a second to write."""
+
+        async def drop(folder):
+            config = load_config(self.file.with_name("config.toml"))
+            async with open_ledger(config, Node(name="test", port=1, data_dir=folder)) as ledger:
+                await ledger.transact(delete_prefixes=["spares/"])
+
+        with tempfile.TemporaryDirectory() as folder:
+            run_loop(drop(folder))
 
     def signal(self, name, number):
         os.killpg(self.nodes[name]["pid"], number)

@@ -18,10 +18,11 @@ from tests.waiting import eventually
 
 
 def settled(farm, *scans):
-    """Runs the scans, and leaves each of their blobs on just two stores."""
+    """Runs the scans, and leaves each of their blobs on just two stores, and nowhere else."""
     for scan in scans:
         farm.run(scan)
     farm.settle(lambda: all(are_in_pairs(copies_of(farm, scan, "")) for scan in scans))
+    farm.drop_spare_manifests()
 
 
 def are_in_pairs(copies):

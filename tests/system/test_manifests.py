@@ -20,6 +20,7 @@ def manifests(farm, *stores):
 def settled(farm):
     """Returns the two copies of the only scan's manifest."""
     farm.settle(lambda: len(manifests(farm)) == 2)
+    farm.drop_spare_manifests()
     first, second = manifests(farm)
     assert first.name == second.name
     return first, second

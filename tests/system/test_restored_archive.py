@@ -34,6 +34,7 @@ def test_a_manifest_that_the_archive_lists_but_does_not_give_is_not_taken_for_lo
     with running(folder := tmp_path / "farm", 1) as farm:
         farm.run(known := random_scan())
         eventually(lambda: not farm.cluster()["audits_pending"])
+        farm.drop_spare_manifests()
         succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
         archived(farm, known)
         farm.run(later := random_scan())

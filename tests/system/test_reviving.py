@@ -16,6 +16,7 @@ from tests.system.farm import problem_code, scan_path
 from tests.system.scans import Scan, random_scan
 from tests.system.test_archive_faults import unmounted
 from tests.system.test_drains import drain, urls_of
+from tests.system.test_loss import copies_of
 from tests.system.test_rebuilding import lose_ledger, running, told_of
 from tests.system.test_retention import archive, archived
 from tests.waiting import eventually
@@ -513,19 +514,18 @@ def test_a_stalled_mixture_still_fails_after_a_rebuild(tmp_path):
 
 
 def test_a_rerun_leaves_its_sources_manifest_on_the_same_stores(tmp_path):
-    def holders(scan_id):
-        eventually(lambda: not farm.cluster()["audits_pending"])
-        indexes = folder.glob(f"store-?/blobs/{scan_id}/index")
-        return {index for index in indexes if b"manifest.0." in index.read_bytes()}
+    def holders():
+        farm.settle()
+        return {copy.store for copy in copies_of(farm, scan, "manifest.")}
 
-    with running(folder := tmp_path / "farm", 1, stores=4) as farm:
+    with running(tmp_path / "farm", 1, stores=4) as farm:
         farm.run(scan := random_scan())
-        before = holders(scan_id := farm.get(f"{scan_path(scan.name)}/recipe").json()["id"])
+        before = holders()
         assert len(before) == 2
         for name in "abc":
             assert rerun(farm, scan.name, name).ok
             assert farm.get(f"/v1/scans/tests/{name}?wait=25").ok
-            assert before & (before := holders(scan_id))  # A slow store is passed over.
+            assert before & (before := holders())  # A slow store is passed over.
 
 
 def test_a_mixed_series_that_is_still_sending_stays_stopped_after_a_rebuild(tmp_path):

@@ -68,6 +68,7 @@ def test_a_series_without_its_own_manifest_gives_its_frames_and_slices(start_far
     paths = [f"{scan_path(series.name)}/{part}" for part in ("flats/1", "projections/13", "volumes/1/slices/2")]
     before, own = [farm.get(path).content for path in paths], farm.get(f"{scan_path(series.name)}/recipe").json()["id"]
     archived(farm, series)
+    farm.drop_spare_manifests()
     farm.kill("coordinator-0")
     for file in list(folder.rglob(f"{own}/manifest.*")):
         file.unlink()

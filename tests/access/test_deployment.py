@@ -11,6 +11,7 @@ from tests.access.rehearsal import DEPLOY
 from tests.system.commands import refusal, slicefarm
 
 
+@pytest.mark.long
 def test_the_guide_gives_a_cluster_that_loses_no_scan_to_a_rolling_restart(tmp_path):
     if reason := why_unprivileged():
         pytest.skip(reason)

@@ -71,6 +71,7 @@ def test_a_standby_with_the_old_secret_gets_no_link_of_the_new_one(start_farm):
 
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize("tier", TIERS)
+@pytest.mark.long
 def test_scans_go_on_while_the_secret_changes_and_nothing_of_the_old_one_works_afterwards(
     tier, start_cluster, tmp_path
 ):

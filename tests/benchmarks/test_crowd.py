@@ -3,6 +3,7 @@ import subprocess
 import sys
 
 
+@pytest.mark.long
 def test_a_small_crowd_finishes_and_every_needed_byte_is_seen_on_the_link():
     flags = "--workers 6 --processes 2 --stores 2 --beamlines 0 --rows 48 --columns 2048 --angles 400 --json"
     ran = subprocess.run([sys.executable, "-m", "benchmarks.crowd", *flags.split()], capture_output=True, text=True)

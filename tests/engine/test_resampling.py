@@ -26,6 +26,7 @@ def error(found, true):
 @settings(deadline=None, max_examples=100)
 @given(st.data())
 @pytest.mark.slow
+@pytest.mark.long
 def test_bytes_do_not_depend_on_tasks_chunks_or_threads_and_a_sweep_has_them_too(data):
     size = data.draw(st.integers(1, 4))
     rows, columns = data.draw(st.integers(size, 40)), data.draw(st.integers(2 * size, 70))

@@ -69,6 +69,7 @@ def run_sanitized(tmp_path, *tests):
 
 
 @pytest.mark.timeout(1200)  # It runs a whole folder of tests, several times slower than usual.
+@pytest.mark.long
 def test_the_native_code_is_clean_under_the_sanitizers(tmp_path):
     codec = (HERE.parents[1] / name for name in OTHERS)
     run_sanitized(tmp_path, "-k", SELECTION, *ignoring(*MOSTLY_NUMPY), HERE.parent, *codec)

@@ -323,6 +323,7 @@ def test_an_export_outlasts_a_store(start_farm, tmp_path, fault, shape):
     assert_holds(tmp_path / "volume.h5", scan.reference)
 
 
+@pytest.mark.long
 def test_exports_outlast_the_coordinator_while_another_scan_streams(start_farm, tmp_path):
     farm, under_way, killed_it = start_farm(), threading.Barrier(len(OUTS) + 1), threading.Event()
     farm.run(scan := random_scan(rows=300, columns=260))

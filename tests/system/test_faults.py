@@ -53,6 +53,7 @@ def test_a_paused_worker_neither_blocks_the_scan_nor_adds_a_duplicate_on_waking(
 
 
 @pytest.mark.parametrize("coordinators", [1, 2], ids=["restarted", "replaced by a standby"])
+@pytest.mark.long
 def test_a_coordinator_killed_mid_scan_loses_no_task_and_little_work(start_farm, coordinators):
     farm = start_farm(workers=3, coordinators=coordinators)
     scan = random_scan(rows=2048, columns=24, angles=300)

@@ -38,6 +38,7 @@ def git_url(sources):
 
 @pytest.mark.timeout(900)  # It compiles, and fetches and unpacks every dependency.
 @pytest.mark.parametrize("package", [wheel, git_url])
+@pytest.mark.long
 def test_the_demo_runs_from_an_installed_package_outside_the_checkout(sources, tmp_path, package):
     programs = tmp_path / "venv/bin"
     run(sys.executable, "-m", "venv", "--without-pip", "venv", cwd=tmp_path)

@@ -55,6 +55,7 @@ def lose_ledger(folder, backup):
 
 
 @pytest.mark.parametrize(("coordinators", "is_restored"), [(1, False), (1, True), (2, True)])
+@pytest.mark.long
 def test_every_ended_scan_returns_and_no_deleted_one_does(tmp_path, coordinators, is_restored):
     old, deleted, new, cancelled, unfinished = (random_scan(f"g/{number}") for number in range(5))
     with running(folder := tmp_path / "farm", coordinators) as farm:

@@ -46,6 +46,7 @@ def format_of(config_file):
 
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize("tier", TIERS)
+@pytest.mark.long
 def test_scans_and_series_go_on_while_the_cluster_goes_forward_back_and_forward_and_is_finalised(
     tier, start_cluster, tmp_path, request
 ):

@@ -18,6 +18,7 @@ SHARED = Path(__file__).resolve().parents[2] / "shared"
 def pytest_configure(config):
     """Puts this environment's `slicefarm` first on PATH, for the tests that run it as a user would."""
     os.environ["PATH"] = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
+    config.addinivalue_line("markers", "long: a test of minutes, which `make test` starts first")
     config.pluginmanager.register(tidying)
     config.pluginmanager.register(s3)
 

@@ -2,6 +2,8 @@ import json
 import subprocess
 import sys
 
+import pytest
+
 
 @pytest.mark.long
 def test_a_small_crowd_finishes_and_every_needed_byte_is_seen_on_the_link():

@@ -148,6 +148,20 @@ def test_a_backup_beside_a_scans_folder_is_no_scan(disk, tmp_path):
     assert disk.scans() == ["5c"]
 
 
+@pytest.mark.parametrize("code", [errno.EIO, errno.ENOSPC, errno.EROFS])
+def test_a_store_starts_on_a_disk_that_refuses_syncs_and_syncs_its_folders_before_it_saves(disk, monkeypatch, code):
+    monkeypatch.setattr(os, "fsync", failing(code))
+    again = Disk(disk.folder, Mock(), Mock())
+    again.version = lambda: 1
+    assert again.names("5c") == {NAME}
+    with pytest.raises(Problem, match="refused a write"):
+        again.write("6d", {NAME: BLOB})
+    synced = set()
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.fstat(descriptor).st_ino))
+    again.write("6d", {NAME: BLOB})
+    assert {disk.folder.stat().st_ino, disk.folder.parent.stat().st_ino} <= synced
+
+
 def test_a_read_only_disk_stops_listing_what_it_cannot_drop_until_it_takes_writes_again(disk, monkeypatch):
     disk.write("6d", {NAME: BLOB})
     with monkeypatch.context() as patch:

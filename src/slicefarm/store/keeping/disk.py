@@ -77,12 +77,12 @@ class Disk(BlobSource):
         self.last_free_bytes = self.total_bytes = self._unwatched_bytes = 0
         """As of the latest look."""
         self.free_bytes()
-        try:
-            sync_directory(folder)
-            sync_directory(folder.parent)
-        except OSError as error:
-            if error.errno != errno.EROFS:  # Its copies can still be read, and drained.
-                raise
+        with self.complaints.noting("The disk refused a write", OSError):  # Its copies can still be read, and drained.
+            self._sync_folders()
+
+    def _sync_folders(self) -> None:
+        sync_directory(self.folder)
+        sync_directory(self.folder.parent)
 
     def free_bytes(self) -> int:
         """What may still be written."""
@@ -123,6 +123,7 @@ class Disk(BlobSource):
 
     def _stamped_pack(self, scan_id: str) -> Pack:
         if self._stamped < (version := self.version()):
+            self._sync_folders()  # That may have failed at the start.
             stamp_folder(self.folder, version)
             self._stamped = read_stamp(self.folder)
             if self._stamped < version:

@@ -61,6 +61,8 @@ class Eraser:
         self._being_erased: set[str] = set()
         """Deleted scans that some store still holds. Their retries must not keep archiving from its turns."""
         self._failing_since: dict[str, float] = {}
+        self._swept: set[str] = set()
+        """Archived scans whose folders had no copy, and were erased. One that stays all the same is not read again."""
 
     async def erase_deleted(self, name: str, header: Header) -> Outcome:
         self._term.manifests.take_first(header.id)
@@ -151,9 +153,18 @@ class Eraser:
         held = {store: sorted(listing.sound | listing.damaged) for store, listing in listings.items()}
         if (blobs := list(set[str]().union(*held.values()))) and not await self._scrubber.vouches_for(name, blobs):
             return False, False
+        if not (blobs or silent) and header.id in self._farm.findings.with_folders - self._swept:
+            return False, await self._sweep(name, header)
         await self._term.settle()
         all_dropped = await self._copier.drop(header.id, held, listings)
         return any(blob_slot(blob) != MANIFEST_SLOT for blob in blobs), all_dropped and not silent
+
+    async def _sweep(self, name: str, header: Header) -> bool:
+        """Bytes that nothing describes may be any of the scan's blobs, so the archive must vouch for all."""
+        if await self._scrubber.vouches_for(name, None):
+            self._swept.add(header.id)
+            await self._erase(header)
+        return True
 
     async def _erase(self, header: Header) -> bool:
         answers = await self._ask_stores(header.id, self._term.ledger.last_call)

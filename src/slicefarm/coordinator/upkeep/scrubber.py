@@ -52,8 +52,8 @@ class Scrubber:
         await self._claim()
         await run_together(self._keep_scrubbing(), self._keep_checking_troubled(), self._keep_mending())
 
-    async def vouches_for(self, name: str, blobs: list[str]) -> bool:
-        """Whether the archive has just been read, and has two sound copies of each of these that the scan needs."""
+    async def vouches_for(self, name: str, blobs: list[str] | None) -> bool:
+        """Whether the archive has just been read, and has two sound copies of these blobs, or of all that it needs."""
         entry = await self._term.entry(name)
         checked = await self._try(name, blobs) and name not in self._troubled
         return bool(checked and entry and entry.header.id not in self._farm.upkeep.archive_troubles)

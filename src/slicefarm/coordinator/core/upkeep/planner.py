@@ -135,6 +135,7 @@ class Planner:
 
     def stores_listed(self, folders: Mapping[str, Collection[str]], headers: Mapping[str, Header]) -> None:
         """`headers` are of all the scans that the ledger has among these folders."""
+        self._findings.with_folders = {header.id for header in headers.values() if header.in_archive}
         for header in headers.values():
             if not header.on_stores:
                 self._audits.add(header.id)

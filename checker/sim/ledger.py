@@ -105,6 +105,8 @@ class Quorum:
         if not self.is_founded and (2 * copies > len(self.nodes) or len(self.members) == len(self.nodes)):
             self.is_founded, self.contents = True, self.contents if copies else Contents()
             self.contents.begin_generation()
+            if any(each.accepts_loss for each in self.members.values()):
+                self.contents.values[LOSS_KEY] = loss_record()
 
     def _leave(self, member: "Member") -> None:
         del self.members[member.node.name]
@@ -129,7 +131,7 @@ class Member:
     def __init__(self, quorum: Quorum, node: LedgerNode) -> None:
         self._quorum, self.node = quorum, node
         self.process: Process = kernel.process
-        self.has_copy, self._folder = False, Path(node.data_dir)
+        self.has_copy, self.accepts_loss, self._folder = False, False, Path(node.data_dir)
         self._commits = Batcher[Request, Reply](self._commit)
 
     def hears(self, other: "Member") -> bool:
@@ -143,6 +145,7 @@ class Member:
     async def run(self) -> None:
         await asyncio.sleep(self._quorum.chance.uniform(*_JOINING_S))
         self.has_copy = await asyncio.to_thread((self._folder / COPY_FILE).exists)
+        self.accepts_loss = await asyncio.to_thread((self._folder / ACCEPT_LOSS_FILE).exists)
         self._quorum.join(self)
         await run_together(self._commits.run(), self._keep_folder())
 

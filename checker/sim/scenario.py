@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
+import random
 from collections.abc import Awaitable, Collection
 
 from checker.history import History
 from checker.judge import judge
-from checker.lab.inspection import settled_audit
+from checker.lab.inspection import drained, settled_audit
 from checker.series import judge_series
 from checker.sim.faults import Saboteur
 from checker.sim.kernel import kernel
@@ -32,6 +33,8 @@ async def run(faults: Collection[str] = TARGETS, work: Collection[str] = WORK) -
         try:
             await _work_under_faults(plan, saboteur, clients)
             await _settle(rig, client, saboteur, clients)
+            if "drains" in plan.work and not clients.series:
+                await _empty_a_store(rig, client, rng)
             if "rebuild" in plan.work:
                 async with asyncio.timeout(2 * FINISH_WITHIN_S):
                     await lose_and_rebuild(rig, client, clients, await backup, rng)
@@ -67,6 +70,12 @@ async def _settle(rig: Rig, client: Client, saboteur: Saboteur, work: Work) -> N
         history.add(await settled_audit(rig, client))
     async with asyncio.timeout(FINISH_WITHIN_S):
         await work.read_frames()  # Only now, since a read would mend the damage that scrubbing has to find.
+
+
+async def _empty_a_store(rig: Rig, client: Client, rng: random.Random) -> None:
+    store = rng.choice([store for store in rig.role("store") if store.zone == "tier"]).name
+    client.history.add(await drained(rig, client, store))
+    await client.insist(client.drain, store, False)
 
 
 async def _for(seconds: float, endless: Awaitable[object]) -> None:

@@ -77,7 +77,7 @@ class Work:
         await self.group.read_back()
 
     async def read_frames(self) -> None:
-        await asyncio.gather(*(read_frames(self._client, scan) for scan in self.group.scans if scan.columns < 100))
+        await asyncio.gather(*(read_frames(self._client, scan) for scan in self.group.scans))
 
     async def references(self) -> list[Reference]:
         return [await maker(_reconstruct) for makers in self._makers for maker in makers()]
@@ -116,7 +116,8 @@ class Work:
     async def _program(self) -> None:
         self.detector_for(scan := self.some_scan("program"))
         async with self._rig.client() as client:
-            await Program(client, self._client.history, scan).run()
+            program = Program(client, self._client.history, scan, measures_angles=self._rng.random() < 0.3)
+            await program.run(views=self._rng.random() < 0.3)
 
     async def _wide(self) -> None:
         """The smallest that is summed in sectors."""

@@ -10,7 +10,7 @@ import numpy as np
 
 from checker.history import Action, Call, History
 from checker.workload.client import RETRY_PAUSE_S
-from checker.workload.scans import Scan, digest
+from checker.workload.scans import Pixels, Scan, digest
 from slicefarm.client import AsyncClient
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import ScanSettings
@@ -19,27 +19,32 @@ T = TypeVar("T")
 
 
 class Program:
-    def __init__(self, client: AsyncClient, history: History, scan: Scan) -> None:
-        self._client, self._history, self._scan = client, history, scan
+    def __init__(self, client: AsyncClient, history: History, scan: Scan, measures_angles: bool) -> None:
+        self._client, self._history, self._scan, self._measures_angles = client, history, scan, measures_angles
 
-    async def run(self) -> None:
-        """It asks for the volume before it sends the first frame."""
-        scan = self._scan
+    async def run(self, views: bool) -> None:
+        """It asks for the volume before it sends the first frame. If it `views`, it then gets that as a region too."""
+        scan, settings = self._scan, self._scan.settings()
+        if self._measures_angles:
+            settings |= {"measured_angles": True, "angles_deg": [angle + 0.25 for angle in scan.angles_deg]}
         self._history.add(scan.declared())
-        await self._insist("open", lambda: self._client.open(scan.name, msgspec.convert(scan.settings(), ScanSettings)))
-        await asyncio.gather(self._read(), *(self._send(*each) for each in enumerate(scan.frames)))
+        await self._insist("open", lambda: self._client.open(scan.name, msgspec.convert(settings, ScanSettings)))
+        await asyncio.gather(self._read(self._client.volume), *(self._send(*each) for each in enumerate(scan.frames)))
+        if views:
+            await self._read(self._client.region)
 
     async def _send(self, position: int, frame: str) -> None:
         scan = self._scan
         kind: Any = frame.partition("/")[0]
         index, pixels = int(frame.partition("/")[2]), scan.frames[frame]
+        angle_deg = scan.angles_deg[index] if self._measures_angles and kind == "projections" else None
         await asyncio.sleep(position / scan.fps)
         facts = {"frame": frame, "pixels": digest(pixels.tobytes())}
-        await self._insist("put", lambda: self._client.put_frame(scan.name, kind, index, pixels), **facts)
+        await self._insist("put", lambda: self._client.put_frame(scan.name, kind, index, pixels, angle_deg), **facts)
 
-    async def _read(self) -> None:
+    async def _read(self, volume_of: Callable[[str], Awaitable[Pixels]]) -> None:
         start_s = self._history.now_s()
-        for row, image in enumerate(await self._insist(None, lambda: self._client.volume(self._scan.name))):
+        for row, image in enumerate(await self._insist(None, lambda: volume_of(self._scan.name))):
             np.save(file := io.BytesIO(), image)
             self._record("slice", start_s, 200, row=row, pixels=digest(image.tobytes()), file=digest(file.getvalue()))
 

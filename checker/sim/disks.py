@@ -25,7 +25,7 @@ import os
 import random
 import shutil
 import stat
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Union
 
@@ -62,6 +62,7 @@ class Disk:
         self.slowness, self.free_bytes, self.write_error = 1.0, TOTAL_BYTES // 2, 0
         self.bad_pages: set[tuple[int, int]] = set()
         """Each is an inode, and a page's number."""
+        self.at_next_write: list[Callable[[], object]] = []
         self._hung: tuple[str, ...] = ()
         self._freed = Signal()
 
@@ -100,6 +101,8 @@ class Disk:
     def write(self, share: float = 1) -> None:
         """Takes that share of a sync's time, and may fail."""
         self.wait("write")
+        while self.at_next_write:
+            self.at_next_write.pop()()
         draw = self._chance.random()
         kernel.sleep(share * self.sync_s * self.slowness * (_SLOW_SYNC_FACTOR if draw < _SLOW_SYNCS else 0.5 + draw))
         if error := self.write_error:

@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequen
 from dataclasses import replace
 from pathlib import Path
 
-from checker.history import Fault, Repair
+from checker.history import Fault
 from checker.lab import copies
 from checker.lab.faults import CLOCK_JUMPS_S
 from checker.lab.layout import Node
@@ -26,7 +26,7 @@ from slicefarm.model.changes import Nodes
 from slicefarm.model.errors import Problem
 
 _Link = tuple[str, str]
-_ASK_AGAIN_S = 0.5
+_ASK_AGAIN_S, _WRITES_WITHIN_S = 0.5, 3.0
 
 
 class Saboteur:
@@ -78,6 +78,9 @@ class Saboteur:
 
     async def _hurt_processes(self, step: Step, nodes: list[Node], rng: random.Random) -> None:
         rig, machine = self._rig, self._rig.machines[nodes[0].machine]
+        if not step.lone and (disks := self._disks_of(nodes)):
+            disk = rig.archive if step.kind == "blackout" and rng.random() < 0.3 else rng.choice(disks)
+            await _amid_writes(disk, rng.choice([0, 0, 1, 2, 4, 8]))
         if step.kind == "clock":
             with self._recorded(step, nodes, f"{(offset_s := rng.choice(CLOCK_JUMPS_S))} s"):
                 machine.wall_offset_s += offset_s
@@ -200,9 +203,10 @@ class Saboteur:
                 self.damaged[copy] = copies.UNREADABLE
 
     async def _is_repaired(self) -> bool:
-        """One wait in vain has already failed the run, so there is no second."""
-        on_time = all(repair.done for repair in self._client.history.all(Repair))
-        return on_time and await self._rig.wait_for_repair(self._client, self.damaged)
+        """Other faults may keep it waiting. The time limit holds only for the wait after all have healed."""
+        if not (is_done := await self._rig.wait_for_repair(self._client, self.damaged)):
+            self._client.history.entries.pop()
+        return is_done
 
     async def _join(self, step: Step) -> None:
         rig = self._rig
@@ -219,7 +223,7 @@ class Saboteur:
 
         async def leave() -> None:
             if old.role == "store":
-                await operator.drain(old.name)
+                await self._client.insist(self._client.drain, old.name, True)
             await operator.leave(old.name)
 
         async with rig.client() as operator:
@@ -271,6 +275,16 @@ async def _hurt_connections(step: Step, machine: str, rng: random.Random) -> Non
     share = rng.choice([0.3, 1])
     chosen = [each for each in network.connections(machine) if rng.random() < share]
     await asyncio.gather(*(hurt(it, rng.uniform(0, step.for_s / 2), rng.uniform(0, step.for_s)) for it in chosen))
+
+
+async def _amid_writes(disk: Disk, count: int) -> None:
+    """Returns while the last of so many is under way. Chance alone would seldom fall between two steps of a change."""
+    loop, begun = asyncio.get_running_loop(), asyncio.Semaphore(0)
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(_WRITES_WITHIN_S):
+            for _ in range(count):
+                disk.at_next_write.append(lambda: loop.call_soon_threadsafe(begun.release))
+                await begun.acquire()
 
 
 async def _until_granted(ask: Callable[[], Awaitable[object]]) -> None:

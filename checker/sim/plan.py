@@ -12,8 +12,7 @@ from checker.lab.layout import Layout, Role
 from checker.lab.plan import EVERY_ROLE, LONE_OUTAGE_S, OUTAGES, Step
 
 _STORE: tuple[Role, ...] = ("store",)
-_WITH_DISK: tuple[Role, ...] = ("coordinator", "store", "store", "store")
-"""The ledger's stand-in has none."""
+_WITH_DISK: tuple[Role, ...] = ("ledger", "coordinator", "store", "store", "store", "store")
 ON_PROCESSES = dict.fromkeys(("kill", "stop", "pause", "power", "blackout", "clock", "crowded"), EVERY_ROLE)
 ON_THE_NETWORK = dict.fromkeys(
     ("partition", "one_way", "pair", "one_port", "lossy", "late", "trickle", "clog", "reset"), EVERY_ROLE
@@ -28,6 +27,8 @@ SENDERS = ("detector", "scientist", "program", "wide", "series")
 WORK = (*SENDERS, "readers", "tokens", "drains", "rebuild")
 _RARER = {"wide": 0.2, "series": 0.5, "rebuild": 0.5, "tokens": 0.5}
 _MOST_LOSSES = 2
+_LONG_SHARE, _LONG_S = 0.03, (10, 35)
+"""Such a fault outlasts most of the timers in docs/architecture.md."""
 _GUPS_FOR_WIDE = 0.03
 """Such a scan then takes 2 s to compute."""
 
@@ -38,7 +39,7 @@ class Plan:
     work: list[str]
     steps: list[Step]
     busy_s: float
-    """For so long new work and faults begin."""
+    """For so long new faults begin."""
 
     @property
     def summary(self) -> str:
@@ -61,6 +62,7 @@ def draw_plan(rng: random.Random, faults: Collection[str] = TARGETS, work: Colle
     gap_s = rng.choice([0.4, 1, 2])
     while kinds and (at_s := at_s + rng.uniform(0, 2 * gap_s)) < busy_s:
         for_s = rng.choice([rng.uniform(0, 0.3), rng.uniform(0.3, 2), rng.uniform(0.3, 2), rng.uniform(2, 8)])
+        for_s = rng.uniform(*_LONG_S) if rng.random() < _LONG_SHARE else for_s
         role = rng.choice(TARGETS[kind := rng.choice(kinds)])
         if _has_room_for(step := Step(kind, role, at_s, for_s, rng.getrandbits(32), rng.random() < 0.3), steps):
             steps.append(step)

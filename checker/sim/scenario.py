@@ -19,7 +19,9 @@ from checker.workload import series
 from checker.workload.client import Client
 from checker.workload.mix import FINISH_WITHIN_S
 
-_FAULTS_WITHIN_S = 300
+_FAULTS_WITHIN_S = 600
+_MORE_WORK_S = 5
+"""After the last fault has begun, new work begins for no longer."""
 
 
 async def run(faults: Collection[str] = TARGETS, work: Collection[str] = WORK) -> None:
@@ -52,6 +54,7 @@ async def _work_under_faults(plan: Plan, saboteur: Saboteur, work: Work) -> None
         if plan.steps and (lone := plan.steps[0]).lone:
             group.create_task(_for(lone.for_s + 1, (await work.probes())()))
         group.create_task(work.run(plan.work, over))
+        asyncio.get_running_loop().call_later(plan.busy_s + _MORE_WORK_S, over.set)
         await asyncio.gather(saboteur.run(plan.steps), asyncio.sleep(plan.busy_s))
         over.set()
         limit.reschedule(asyncio.get_running_loop().time() + FINISH_WITHIN_S)

@@ -43,7 +43,7 @@ class Work:
         self._revoked: list[tuple[Client, Scan]] = []
 
     async def run(self, kinds: list[str], over: asyncio.Event) -> None:
-        """Starts work until the faults are `over`, and returns once all of it has ended."""
+        """Starts work until that is `over`, and returns once all of it has ended."""
         catalog, rng, endless = self.group.catalog, self._rng, list[Coroutine[Any, Any, None]]()
         ending = [
             self._keep_starting(getattr(self, f"_{it}"), over) for it in kinds if it in SENDERS and it != "series"

@@ -64,7 +64,7 @@ async def test_a_sync_that_never_ended_has_saved_nothing():
     for _ in range(30):
         with (disk := fresh_disk()).hanging("write"), pytest.raises(TimeoutError):
             async with asyncio.timeout(1):
-                await as_a_node(lambda: write_synced(disk.root / "file", NEW))  # noqa: B023
+                await as_a_node(lambda: write_synced(disk.root / "file", NEW))
         disk.cut_power()
         found.add(disk.contents()["file"])
     assert OLD in found

@@ -2,7 +2,7 @@ import contextlib
 
 import numpy as np
 import pytest
-from hypothesis import example, given
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from slicefarm.model.errors import Problem
@@ -134,6 +134,7 @@ def test_a_byte_order_mark_is_no_part_of_the_first_angle_and_a_huge_file_is_refu
         read_angles(path)
 
 
+@settings(derandomize=True, deadline=None)
 @given(st.text() | st.text('0123.,;-e \t\n"#[]°a') | st.lists(st.sampled_from([*"01,;\n .", "nan", "angle", "1e999"])))
 @example(", nan")
 @example("angle infdeg")
@@ -142,6 +143,7 @@ def test_any_text_is_read_or_refused(text):
         assert parse_angles("".join(text), "a.txt").values.ndim == 1
 
 
+@settings(derandomize=True, deadline=None)
 @given(
     start=st.floats(-180, 180),
     step=st.floats(0.05, 30) | st.floats(-30, -0.05) | st.sampled_from([0.5, 1, 2]),

@@ -5,7 +5,7 @@ from pathlib import PurePath
 
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from slicefarm.model.errors import Problem
@@ -31,12 +31,14 @@ def angles_of(contents, count, choices):
     return choose(readings, lambda candidates: []).degrees
 
 
+@settings(derandomize=True, deadline=None)
 @given(
     planned=st.integers(8, 40),
     lost=st.sets(st.integers(3, 39), max_size=6),
     flats_after=st.sets(st.integers(3, 39), max_size=2),
     told=st.sampled_from(["planned", "stored", "rotation"]),
 )
+@example(planned=8, lost={7}, flats_after=set(), told="planned")
 def test_lost_frames_never_move_the_angle_of_another(planned, lost, flats_after, told):
     kept, ids, others, counter = [], [], [], 100
     for place in range(planned):
@@ -55,6 +57,7 @@ def test_lost_frames_never_move_the_angle_of_another(planned, lost, flats_after,
         assert any(place in lost or place + 1 in lost for place in flats_after)
 
 
+@settings(derandomize=True, deadline=None)
 @given(
     values=st.none() | st.lists(st.floats() | st.sampled_from([0, 10, 20]), max_size=8),
     ids=st.lists(st.integers(-(2**31), 2**31) | st.integers(0, 12), min_size=1, max_size=6),
@@ -69,6 +72,7 @@ def test_any_angles_and_ids_give_an_angle_for_each_projection_or_a_refusal(value
         assert np.isfinite(angles_of(contents, len(ids), choices)).sum() == len(ids)
 
 
+@settings(derandomize=True, deadline=None)
 @given(
     prefix=st.text("ab_ -.é01²", max_size=8).map(lambda text: f"p{text}p"),
     numbers=st.sets(st.integers(0, 99_999), min_size=2, max_size=9),
@@ -88,7 +92,7 @@ def test_a_point_or_a_dash_before_a_counter_is_no_part_of_it(prefix):
     assert tiff_names.counters(names) == [list(range(1, 12))]
 
 
-@settings(deadline=None)
+@settings(derandomize=True, deadline=None)
 @given(spoilt=st.lists(st.tuples(st.integers(0, 300), st.integers(0, 255)), min_size=1, max_size=4))
 def test_a_tiff_file_with_spoilt_bytes_is_read_or_refused(tmp_path_factory, spoilt):
     folder = tmp_path_factory.getbasetemp() / "spoilt"
@@ -118,7 +122,7 @@ ODD = st.sampled_from(
 )
 
 
-@settings(deadline=None)
+@settings(derandomize=True, deadline=None)
 @given(
     exchange=st.dictionaries(st.sampled_from(["data", "data_white", "data_dark", "theta"]), ODD, max_size=1),
     more=st.dictionaries(

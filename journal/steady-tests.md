@@ -41,3 +41,44 @@ released programs, and people who test a detector's software on a shared machine
 
 `make quick` skips a test at the moment when it starts a process, so there is no list to keep. That cannot stop a test whose thread starts the
 process, so those are marked `slow`, with the seven longest simulations and comparisons.
+
+## Counting in a real cluster
+
+**The problem.** CI refused 0.10.0 twice, for one test each time. One read a worker's figures, and one counted copies on the stores' disks.
+`tests/delays` then slowed chosen steps in every node, through `sitecustomize`, which makes such races common.
+
+| Cause | How it showed | Now |
+|---|---|---|
+| A frame whose receipt is late, or whose store is killed, puts a list of winners beside a running scan | `test_silent_stores_…` failed 3 of 3 runs with one write in 20 slowed, and 1 of 3 with only one store's manifests slowed. Each time it waited for an exact count of the running scan's copies | `but_winners` leaves those lists out of the count. Each blob, lists included, must have exactly two copies. 6 of 6 runs passed |
+| A hedged write lands after the last audit, and its store reports it 2 s later | `test_a_rerun_leaves_its_sources_manifest_…` found three holders | `Farm.settle` |
+| The ledger keeps a spare of a manifest that took over a second to write, until the scan is deleted | A test that made all manifests unreadable waited in vain for the alarm | `Farm.drop_spare_manifests` |
+| Figures trail by a report | Found by reading. Most such checks were upper bounds, which passed too easily | `Farm.fresh` waits for two more reports from each node. The second was made after the call began |
+| A worker that is late at the declaration rightly gets no rows | With the tier's worker paused for 1.2 s, the other returned all 6.8 MB | The share of rows is checked without processes. A lone worker in the tier must return in 120 s what the link would need over 240 s for. That fails if it is behind the link |
+
+The first guess was the hedged write alone, and mending just that would have left the likelier cause in place. The product is right in all five.
+The status gained `heard_s` and `writing_s`, which the leader had already.
+
+| Option for settling | Verdict |
+|---|---|
+| Count unfinished writes in `audits_pending` | Not built. It needs a new field in the stores' reports, still trails by one, and would make every scan's upkeep look 2 s longer |
+| Turn hedges off in tests | Not built. The tests would no longer run the released behaviour |
+| Wait until no store has written for 2 s, then for two reports, then for no audit | Kept. It costs about 3 s a call, so tests that only wait for an audit do not use it |
+
+Of 343 tests that look at copies or figures, two failed under slowed writes, manifests and reports, after the others had been mended by reading. They are the second and third rows.
+
+**One was a bug in the product.** A store gave up noting its seal in the archive after 20 tries, even if each had lost to another store.
+With 16 at once on a busy disk, 74 of 300 rounds lost a seal until the next use. Only tries that find the file unchanged count now, and none of 300 did.
+On tmpfs it never showed.
+
+## Stages side by side
+
+**The problem.** CI took 35 minutes on 32 cores. The fault runs had the machine to themselves for about 12 of them, and the other tests took 20.5 on 12 processes.
+
+| Option | Verdict |
+|---|---|
+| More fault runs at once, or other tests on their cores at a low priority | Not built. Their limits are in seconds, and cannot be checked for that without many runs on an idle machine |
+| Many more processes for the other tests | Not built. Starting a cluster costs 7 s of processor time, mostly in imports, so the stage is bound by cores |
+| The other tests begin at once on half of the cores, with 12 processes. Another 12 join on the other half when the timed stages end | Kept, in `tests/stages.py`. The fault runs still go three at a time, may use any core, and have 16 to themselves |
+
+Linux shares a busy core by session, and every node has a session of its own. So all of pytest's processes together got as much as one node:
+on crowded cores, collecting the tests took 199 s for 26 s of processor time. Each now has its own session.

@@ -1,9 +1,11 @@
-"""A pvAccess frame gets a slot only where both its number and its time put it."""
+"""A pvAccess frame gets a slot where its number puts it. Time stamps sort frames, and show ignored triggers."""
 
 import itertools
 import math
 import random
+import re
 
+import numpy as np
 import pytest
 
 from benchmarks.live_detectors import LOCATIONS, nt_array
@@ -94,15 +96,42 @@ def fly(delays, ignored=(), lost=(), **camera):
     return beamline
 
 
+def named(beamline):
+    """The projection that the log first names as late. The scan lacks none but its last, and the exit status is 3."""
+    assert beamline.stop()[0] in ([], projections(beamline.plan.angles - 1)) and beamline.reports_loss
+    return int(re.search(r"late from about projection (\d+) on", beamline.log)[1])
+
+
+def stalls_for(beamline):
+    """The first projection with a wrong angle, of a scan that lacks its last one so that it cannot turn final."""
+    assert beamline.stop() == {0: projections(beamline.plan.angles - 1)} and beamline.reports_loss
+    return int(re.search(r"ignored a trigger, .* From projection (\d+) on", beamline.log)[1])
+
+
 @any_camera
-@pytest.mark.parametrize("ignored", [[1], [4], [9], [50], [50, 50, 50], [95], [99], range(30, 100), range(2, 100, 2)])
-def test_projections_after_an_ignored_trigger_get_no_slot(attributes, restart_at, ignored):
+@pytest.mark.parametrize("ignored", [[20], [50], [50, 50, 50], [92]])
+def test_a_scan_with_an_ignored_trigger_keeps_its_frames_but_does_not_turn_final(attributes, restart_at, ignored):
+    for seed in range(10):
+        draw, camera = random.Random(seed), {"attributes": attributes, "restart_at": restart_at}
+        beamline = fly([draw.uniform(0, 0.08) for _ in range(100)], ignored, **camera)
+        assert stalls_for(beamline) == ignored[0] and f"they are {len(ignored)} steps further on" in beamline.log
+
+
+def test_a_series_tells_of_an_ignored_trigger_while_it_runs():
+    (beamline := Beamline(variables=FLY | {"NumAngles": 1000})).assembly.chosen = {"window": 50}
+    beamline.scan(abort_at=200, steps_s=[0.02] * 60 + [0.04] + [0.02] * 139)
+    assert "late from about projection 60 on" in beamline.log and beamline.reports_loss
+
+
+@any_camera
+@pytest.mark.parametrize("ignored", [[1], [4], [9], [95], [99], range(30, 100), *(range(n, 100, n) for n in (2, 3, 5, 8))])
+def test_ignored_triggers_at_either_end_or_in_a_row_are_named(attributes, restart_at, ignored):
     for seed in range(10):
         draw = random.Random(seed)
         beamline = fly(
             [draw.uniform(0, 0.08) for _ in range(100)], ignored, attributes=attributes, restart_at=restart_at
         )
-        assert beamline.stop() == {0: projections(*range(ignored[0], 100))} and "ignored a trigger" in beamline.log
+        assert named(beamline) == ignored[0]
 
 
 _BURSTS = [(at, *each) for at in (0, 1, 5, 12, 40) for each in [(0.75, 0.75), (1, 0.99), (6, 0.95), (30, 0.9)]]
@@ -136,7 +165,7 @@ def test_a_stage_that_speeds_up_and_brakes_ignores_no_trigger(ramp):
 
 @pytest.mark.parametrize("ignored", [50, 88, 91])
 def test_braking_does_not_hide_an_ignored_trigger(ignored):
-    assert fly(ramped(20), [ignored]).stop() == {0: projections(*range(ignored, 100))}
+    assert named(fly(ramped(20), [ignored])) == ignored
 
 
 def test_rounded_stamps_and_a_long_gap_cost_no_later_frame():
@@ -146,14 +175,14 @@ def test_rounded_stamps_and_a_long_gap_cost_no_later_frame():
     assert beamline.stop() == {0: lost}
 
 
-@pytest.mark.parametrize(("late", "lacks_from"), [(60, 60), (30, 60)])
-def test_an_overtaken_frame_must_keep_pace_too(late, lacks_from):
+@pytest.mark.parametrize("late", [60, 30])
+def test_an_overtaken_frame_hides_no_ignored_trigger(late):
     beamline = Beamline("None", "None", variables=FLY)
     shots = unheard(beamline, steps_s=[0.02] * 60 + [0.04] + [0.02] * 39)
     shots.insert(late + 20, shots.pop(late))
     for shot in shots:
         beamline.sequencer.take(shot)
-    assert beamline.stop() == {0: projections(*range(lacks_from, 100))}
+    assert stalls_for(beamline) == 60 + (late == 60)
 
 
 @pytest.mark.parametrize("comes_back", [False, True])
@@ -179,7 +208,7 @@ def test_rounded_stamps_excuse_no_ignored_trigger():
         beamline = Beamline("None", "None", variables=FLY | {"NumAngles": 240})
         stamps_s = [round((index + (index >= ignored)) * 0.011057, 3) for index in range(-1, 240)]
         beamline.scan(steps_s=[after - before for before, after in itertools.pairwise(stamps_s)])
-        assert beamline.stop() == {0: projections(*range(ignored, 240))}
+        assert stalls_for(beamline) == ignored
 
 
 def rippled(ripple, cycle, ignored=(), late=0.02):
@@ -198,7 +227,7 @@ def test_a_stage_that_gains_speed_does_not_make_up_for_an_ignored_trigger(ripple
     assert rippled(ripple, cycle).stop() == {0: []}
     for first in range(23, 350, 10):
         for ignored in [first], [first, first + 3]:
-            assert rippled(ripple, cycle, ignored).stop() == {0: projections(*range(first, 360))}
+            assert named(rippled(ripple, cycle, ignored)) == first
 
 
 def late_for_a_while(gain):
@@ -215,14 +244,18 @@ def test_scattered_stamps_hide_no_ignored_trigger():
         draw = random.Random(seed)
         delays = [draw.uniform(0, 0.5) for _ in range(100)]
         assert fly(delays).stop() == {0: []}
-        assert fly(delays, [50]).stop() == {0: projections(*range(50, 100))}
+        assert stalls_for(fly(delays, [50])) == 50
+
+
+def test_nor_do_stamps_that_scatter_over_most_of_a_period():
+    assert stalls_for(fly(np.random.default_rng(0).uniform(0, 0.9, 100), ignored=[50])) == 50
 
 
 @pytest.mark.parametrize(("ripple", "cycle", "late"), [(0.1, 40, 0.2), (0.05, 50, 0.08), (0.1, 100, 0.08)])
 def test_nor_does_a_quick_ripple(ripple, cycle, late):
     assert rippled(ripple, cycle, late=late).stop() == {0: []}
     for first in range(20, 350, 10):
-        assert rippled(ripple, cycle, [first], late).stop() == {0: projections(*range(first, 360))}
+        assert stalls_for(rippled(ripple, cycle, [first], late)) == first
 
 
 @pytest.mark.parametrize(("pause_s", "is_doubted"), [(0.02, False), (0.04, True), (0.05, False), (3, False)])
@@ -230,7 +263,7 @@ def test_without_tomoscan_a_pause_that_could_be_an_ignored_trigger_is_listed(pau
     beamline = Beamline("End", "None", tomoscan=False, variables={"NumAngles": 100})
     beamline.scan(steps_s=[0.02] * 50 + [pause_s] + [0.02] * 49)
     assert beamline.stop() == {0: []}
-    assert beamline.reports_loss == ("from projection 50 on" in beamline.log) == is_doubted
+    assert beamline.reports_loss == ("from about projection 50 on" in beamline.log) == is_doubted
 
 
 @pytest.mark.parametrize("restart_at", [None, 1])
@@ -252,7 +285,7 @@ def test_an_id_that_the_counter_skips_before_the_first_projection_is_listed(rest
 def test_stamps_that_are_too_uneven_to_check_are_listed(scatter):
     draw = random.Random(0)
     (beamline := fly([draw.uniform(0, scatter) for _ in range(100)])).stop()
-    assert ("too uneven" in beamline.log) == (scatter > 0.5)
+    assert beamline.reports_loss == (scatter > 0.5)
 
 
 @pytest.mark.parametrize("gain", [0.03, 0.1, 0.3])
@@ -274,8 +307,7 @@ def test_a_tick_of_rounded_stamps_is_no_pause():
 @pytest.mark.parametrize(("ripple", "cycle", "late"), [(0, 1, 0.9), (0, 1, 0.7), (0.1, 40, 0.5), (0.03, 150, 0.3)])
 def test_an_ignored_trigger_that_cannot_be_proved_is_a_doubt(ripple, cycle, late):
     for first in range(5, 350, 10):
-        lacking = (beamline := rippled(ripple, cycle, [first], late)).stop()[0]
-        assert beamline.reports_loss and (("projections", first) in lacking or "whole periods late" in beamline.log)
+        assert named(rippled(ripple, cycle, [first], late)) <= first + 1
 
 
 def test_a_busy_ioc_among_even_stamps_is_no_doubt():
@@ -285,7 +317,7 @@ def test_a_busy_ioc_among_even_stamps_is_no_doubt():
 
 
 @pytest.mark.parametrize("tick_s", [1 / 64, 0.001])
-@pytest.mark.parametrize("ticks", [0.5, 0.8, 1.05, 1.28, 1.6, 2.37, 2.67, 3.4])
+@pytest.mark.parametrize("ticks", [0.5, 0.8, 1.005, 1.02, 1.05, 1.28, 1.6, 1.95, 2.37, 2.67, 2.9, 3.4])
 def test_a_coarse_clock_costs_no_frame_and_hides_no_ignored_trigger(tick_s, ticks):
     def take(ignored, phase):
         times = itertools.accumulate(ticks * (1 + 0.03 * math.sin(index / 32 + phase)) for index in range(302))
@@ -300,7 +332,7 @@ def test_a_coarse_clock_costs_no_frame_and_hides_no_ignored_trigger(tick_s, tick
 
 @pytest.mark.parametrize("period_s", [0.0156, 0.001])
 @pytest.mark.parametrize("late", [0, 0.45])
-def test_a_steady_period_of_one_tick_is_no_coarse_clock(period_s, late):
+def test_a_steady_period_of_one_tick_hides_no_ignored_trigger(period_s, late):
     beamline = Beamline("None", "None", variables=FLY | {"NumAngles": 300})
     beamline.scan(steps_s=[period_s * (1 + {20: late, 21: -late, 150: 1}.get(index, 0)) for index in range(300)])
-    assert beamline.stop() == {0: projections(*range(150, 300))}
+    assert named(beamline) == 150

@@ -22,9 +22,6 @@ OPEN_BUGS = {
     "A bridge's series can wait for flats or darks that were never taken": [
         Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),
     ],
-    "A coarse clock can pass for an ignored trigger": [
-        Plain("test_detectors.py::test_a_clock_that_ticks_just_over_once_a_frame_costs_no_frame"),
-    ],
     "A bridge that is behind loses its queue if it is killed": [*shared("detectors/killed_pva_bridge_loses_frames")],
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
@@ -33,7 +30,6 @@ OPEN_BUGS = {
         Plain("test_centres.py::test_a_wide_sample_with_an_opaque_inclusion_gets_the_centre_that_its_doubt_names"),
         Plain("test_spoilt_scans.py::test_a_file_whose_flats_lead_a_wide_sample_that_shows_no_pattern_is_refused"),
         Plain("test_guesses.py::test_a_range_with_both_its_ends_is_not_stretched_over_a_scan_that_stopped_early"),
-        Plain("test_guesses.py::test_no_frame_takes_the_angle_of_a_trigger_that_the_camera_ignored"),
         Plain("test_science.py::test_a_stack_with_only_tiny_details_is_not_joined_18_slices_off"),
         Plain("test_spoilt_scans.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
         Plain("test_spoilt_scans.py::test_many_flats_among_the_first_projections_do_not_spoil_the_slice"),

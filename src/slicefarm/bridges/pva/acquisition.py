@@ -7,10 +7,9 @@ narrows that as more come. Frames wait until one answer is left.
 import bisect
 import dataclasses
 
-from slicefarm.bridges.pva.jumps import Jumps
+from slicefarm.bridges.pva.beat import Beat
 from slicefarm.bridges.pva.numbering import Numbering, Tick, id_step
 from slicefarm.bridges.pva.order import Arrival
-from slicefarm.bridges.pva.pace import Pace
 from slicefarm.model.scan import FrameKind
 
 _DELIVERY_S = 0.25
@@ -26,8 +25,7 @@ class Acquisition:
         self.due: int | None = None
         """Where it begins if the ids count nothing but scans. That is believed if it also ends where it then would."""
         self._has_jumped, self._step_s = False, 0.0
-        self.pace, self._is_paced = Pace(), kind == "projections" and first.plan.is_triggered
-        self._jumps = Jumps(self._is_paced)
+        self.beat = Beat(first.plan.is_triggered)
 
     @property
     def end(self) -> int:
@@ -43,22 +41,12 @@ class Acquisition:
         elapsed_s = self.last.stamp_s - self.first.stamp_s
         return (self.last.position - self.first.position) / elapsed_s if elapsed_s > 0 else None
 
-    @property
-    def doubted_from(self) -> int | None:
-        """The index after a pause that may be an ignored trigger, though the later frames keep their places."""
-        found = self._jumps.doubted if self._is_paced else self._jumps.found
-        if self._is_paced and found is not None and found >= self._end_of_pace:
-            return None
-        return None if found is None or self.origin is None else found - self.origin
-
     def add(self, tick: Tick) -> None:
         self._has_jumped |= tick.restarted and tick is not self.first
         self._step_s, self.last = abs(tick.stamp_s - self.last.stamp_s), tick
         self.waiting.append(tick)
-        if self._is_paced:
-            self.pace.add(tick)
         if self.kind == "projections":
-            self._jumps.add(tick)
+            self.beat.add(tick.position, tick.stamp_s)
         self._numbering.learn_from_id(self.first, tick, self.length)
         if self.origin is None and not self.must_be_whole:
             lost = self._numbering.lost_before(self.first, self.length)
@@ -69,33 +57,22 @@ class Acquisition:
         """Says whether the frame belongs in one of its gaps."""
         if fits := self.first.position < late.position < self.last.position and late.marks.kind == self.kind:
             bisect.insort(self.waiting, late, key=lambda tick: tick.position)
-            if self._is_paced:
-                self.pace.add_late(late)
         return fits
 
     def sure_index(self, new: Arrival, steps: int) -> int | None:
-        """Of a frame so many after the last one, if its id, count and stamp all say so. The very last has none."""
+        """Of a frame so many after the last one, if its id and its count both say so. The very last has none."""
         last, count = self.last, self.last.marks.count
         if self.origin is None or self.waiting or count is None or last.position + steps >= self.end - 1:
             return None
         due = dataclasses.replace(last.marks, count=count + steps), steps, False
         is_due = (new.marks, id_step(last.frame.number, new.frame.number), new.reconnected) == due
-        is_in_pace = not self._is_paced or (self._jumps.found is None and self.pace.would_prove(new.stamp_s, steps))
-        return last.position + steps - self.origin if is_due and is_in_pace else None
+        return last.position + steps - self.origin if is_due else None
 
     def proved(self) -> list[Tick]:
         """The frames that need not wait for the end. Each is returned once. The first waits to show the rate."""
         if self.origin is None or self._has_jumped or self.is_full or self.last is self.first:
             return []
         return self._give()
-
-    def lagging(self) -> list[Tick]:
-        """The frames after an ignored trigger. Each is returned once."""
-        is_broken = self.pace.is_broken or self._jumps.found is not None
-        count = self._in_pace() if is_broken else len(self.waiting)
-        lagging = self.waiting[count:]
-        del self.waiting[count:]
-        return lagging
 
     def is_over(self, silent_s: float = 0) -> bool:
         """Where nothing marks the end, the camera is given the time to run past it. That can only withhold frames."""
@@ -104,8 +81,7 @@ class Acquisition:
 
     def finish(self) -> list[Tick]:
         """The last frames that are proved. Only the full length shows that a jump of the ids hid none."""
-        self.pace.finish()
-        self._jumps.finish()
+        self.beat.finish()
         if self.origin is None and (self.is_full or self._ends_as_due):
             self.origin = self.last.position + 1 - self.length
         if self.origin == self.first.position and self.is_full:
@@ -116,16 +92,6 @@ class Acquisition:
     def _ends_as_due(self) -> bool:
         return self.origin is None and self.last.position + 1 - self.length == self.due
 
-    @property
-    def _end_of_pace(self) -> int:
-        end = self.pace.unproved[0].position if self.pace.unproved else self.last.position + 1
-        return min([end, *self._jumps.suspects, *filter(None, [self._jumps.found])]) if self._is_paced else end
-
-    def _in_pace(self) -> int:
-        """How many of the waiting frames are known to be."""
-        return bisect.bisect_left(self.waiting, self._end_of_pace, key=lambda tick: tick.position)
-
     def _give(self) -> list[Tick]:
-        count = self._in_pace()
-        given, self.waiting = self.waiting[:count], self.waiting[count:]
+        given, self.waiting = self.waiting, []
         return given

@@ -22,10 +22,13 @@ from slicefarm.model.scan import MAX_ANGLES, FrameKind
 
 _ADD_COUNTER = "Add NumImagesCounter to the camera's attributes file"
 _TOO_LATE = "they came long after later frames. Set SortMode to Sorted in the camera's plugins"
-_LAGGING = "their time stamps show that the camera ignored a trigger, so their angles are not certain"
 _MAY_LAG = (
-    "The time stamps may be whole periods late from projection {} on. If the camera ignored a trigger of a fly scan, "
-    "those projections have wrong angles. Then re-run it with --angles."
+    "The time stamps may be whole periods late from about projection {} on. If the camera ignored a trigger of a fly "
+    "scan, those projections have wrong angles. Then re-run it with --angles."
+)
+_LAGGING = (
+    "the time stamps show that the camera ignored a trigger, and the scan must not turn final with wrong angles. From "
+    "projection {} on, they are {} steps further on. Re-run it with --incomplete and --angles"
 )
 _MAY_BE_TURNED = (
     "The uniqueId skips {} before the first projection, and NumImagesCounter does not. If the driver discarded "
@@ -43,6 +46,8 @@ class _Scan:
     """Where its next acquisition begins, if the ids count nothing but its frames."""
     was_cut_off: bool = False
     """The connection broke since its latest frame."""
+    may_lag: bool = False
+    """The log has said that the camera may have ignored a trigger."""
 
 
 class Sequencer:
@@ -107,7 +112,7 @@ class Sequencer:
                 self._scan.was_cut_off = False
             if acquisition.kind == "projections":
                 self._place(acquisition, acquisition.proved())
-                self._leftovers.set_aside(acquisition.lagging(), _LAGGING)
+                self._warn_of_lag(acquisition)
             self.heard_nothing_for(0)
 
     def sure_place(self, new: Arrival, steps: int) -> tuple[int, int] | None:
@@ -315,13 +320,13 @@ class Sequencer:
             order = [*plan.before, "projections"]
             if following.marks.kind in order[order.index(kind) + 1 :]:
                 doubt = "they could end one scan or begin the next. Give --tomoscan"
-        self._place(acquisition, [] if doubt else acquisition.finish())
-        if self._scan and (index := acquisition.doubted_from) is not None:
-            self._assembly.remark(f"{self._scan.name}: {_MAY_LAG.format(index)}", is_loss=True)
-        if self._scan and (acquisition.pace.is_uneven or acquisition.pace.is_blind):
-            text = f"{self._scan.name}: The time stamps are too uneven to rule out an ignored trigger."
-            self._assembly.remark(text, is_loss=acquisition.pace.is_blind)
-        self._leftovers.set_aside(acquisition.lagging(), _LAGGING)
+        proved, spared = [] if doubt else acquisition.finish(), []
+        if acquisition.beat.found and acquisition.is_full and not self._is_series(plan):
+            proved, spared = proved[:-1], proved[-1:]  # So the scan stalls, with all else saved for a re-run.
+        self._place(acquisition, proved)
+        self._warn_of_lag(acquisition)
+        if (found := acquisition.beat.found) and acquisition.origin is not None:
+            self._leftovers.set_aside(spared, _LAGGING.format(found[0] - acquisition.origin, found[1]))
         advice = f". {_ADD_COUNTER}" if acquisition.first.marks.count is None else ""
         self._set_aside(acquisition.waiting, doubt or f"nothing proves which {kind} they are{advice}")
         if kind == "projections":
@@ -334,6 +339,12 @@ class Sequencer:
             del scan.slots[kind]
             if not scan.slots:
                 self._end_scan()
+
+    def _warn_of_lag(self, projections: Acquisition) -> None:
+        scan, position = self._scan, projections.beat.doubted
+        if scan and not scan.may_lag and position is not None and projections.origin is not None:
+            scan.may_lag = True
+            self._assembly.remark(f"{scan.name}: {_MAY_LAG.format(position - projections.origin)}", is_loss=True)
 
     def _leads(self, acquisition: Acquisition) -> bool:
         return acquisition.kind != "projections" and not self._scan

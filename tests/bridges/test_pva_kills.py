@@ -1,16 +1,64 @@
 """A projection that waits for tomoscan's word has its place in its own file, if that place is certain."""
 
+import signal
+
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.live_detectors import LOCATIONS, nt_array
 from slicefarm.bridges import frame_files
 from slicefarm.bridges.assembly import Frame, Geometry
 from slicefarm.bridges.pixels import Label
 from slicefarm.bridges.pva.order import Arrival
 from slicefarm.bridges.spool import open_spool
 from tests.bridges.beamline import ALL, MODE, Beamline
+from tests.bridges.rig import new_scan
 from tests.bridges.test_order import FLY, unheard
+from tests.bridges.test_pva_bridge import PLAN, connect, searches_only_loopback
 from tests.bridges.test_spool import FRAME
+from tests.waiting import eventually
+
+__all__ = ["searches_only_loopback"]
+KILLED_ONCE_WRITTEN = """
+import asyncio, os
+from slicefarm.bridges import buffer, spool, uploader
+
+async def save_until_declared(self, save=spool.Spool.save):
+    return os.path.exists({declared!r}) or await save(self)
+
+def write_file(file, *arguments, write=buffer.write_file, written=set()):
+    write(file, *arguments)
+    written.add(file.name)
+    if len(written) == {frames}:
+        os.kill(os.getpid(), 9)
+
+spool.Spool.save, buffer.write_file = save_until_declared, write_file
+spool.Spool.keep_drafting = uploader.Uploader._send = lambda *_: asyncio.sleep(600)
+"""
+
+
+def test_a_killed_bridge_places_every_projection_that_it_had_written(farm, bridges, start_camera, tmp_path):
+    """It has sent nothing, and its state is as old as the scan's declaration."""
+    declared, scan, posts = tmp_path / "declared", new_scan(), []
+    (tmp_path / "sitecustomize.py").write_text(KILLED_ONCE_WRITTEN.format(declared=str(declared), frames=14))
+    camera = start_camera()
+    camera.environment = camera.environment | {"PYTHONPATH": str(tmp_path)}
+    bridge = connect(bridges, farm, camera, *PLAN)
+    for kind, frames in scan.frames.items():
+        for count, frame in enumerate(frames, 1):
+            value = nt_array(frame, HDF5FrameLocation=LOCATIONS[kind], ImageMode=1, NumImagesCounter=count)
+            posts.append((value, len(posts) + 1, 1000 + len(posts) / 100))
+    for post in posts[:7]:
+        camera.post(*post)
+    bridge.name(scan)
+    declared.touch()
+    for post in posts[7:14]:
+        camera.post(*post)
+    bridge.exits(-signal.SIGKILL)
+    (successor := bridges.start(farm, "deliver")).exits(3)
+    assert "These never came: projections 10-11." in successor.log
+    eventually(lambda: farm.status(scan)["saved_frames"] == 14)
+    assert not list(bridges.spool.glob("*/*"))
 
 
 def foreseen(index, steps, attributes=ALL, **changes):

@@ -36,8 +36,8 @@ _SAVE_EVERY_S = 0.5
 _LAST_CALL_S = _ASIDE_AGAIN_S = 1.0
 _LONGEST_PREFIX = 50
 _MOST_BEHIND_S = 0.1
-"""No message is taken before the last one is spooled, unless messages have been queueing for this long. Waiting for a
-slow disk would only leave them where a kill takes them too, and where a full queue drops them."""
+"""No Dectris message is taken before the last one is spooled, unless messages have been queueing for this long.
+Waiting for a slow disk would only leave them where a kill takes them too."""
 
 
 @dataclass(frozen=True)
@@ -112,7 +112,8 @@ class Intake:
     ) -> Frame:
         """It waits for room only while few frames queue up behind this one, since they take memory too."""
         buffer, labelled = self._spool.buffer, msgspec.structs.replace(pixels, label=Label(number, message, place))
-        serial = await buffer.add(labelled, lambda: backlog_bytes() <= buffer.backlog_bytes, self._patience_s())
+        draft_s = self._patience_s() if message else 0  # Only a Dectris detector keeps what has not been read.
+        serial = await buffer.add(labelled, lambda: backlog_bytes() <= buffer.backlog_bytes, draft_s)
         self._spool.state.last_sorted = serial or self._spool.state.last_sorted
         return Frame(serial, number, pixels.shape)
 

@@ -5,6 +5,8 @@ A frame is sent from memory. Three stages work on its file:
 1. It is written as a draft before anything else is done with it, unless the disk is late. It then outlasts a kill.
 2. If it waits, or memory is crowded, it is synced. It then outlasts a power cut, and leaves memory.
 3. It is erased once it is released.
+
+Sending takes several times the CPU of a draft. So while frames come, it gets only what the drafts leave.
 """
 
 import asyncio
@@ -45,6 +47,14 @@ _OVERHEAD_BYTES = 1024
 _DISK_TIMEOUT_S = 5.0
 _DELIVERY_TIMEOUT_S = 2.0
 _LOOK_AGAIN_S, _LOOK_AT_BACKLOG_S = 0.25, 0.01
+_LATE_S, _TOO_LATE_S = 0.03, 0.5
+"""Sending gives way to a draft that is late, but not to one that is so late that the disk must be the cause."""
+_RAMP_S = 2.0
+"""It then takes this long to get back to the detector's rate. All at once, it would make the next drafts late."""
+_BURST_FRAMES, _BURST_BYTES, _LULL_S = 2, 16 << 20, 0.1
+"""Until there is a lull, no more is sent for each frame that comes. A long burst could no longer give way."""
+_MOST_HELD_BACK = 500
+"""A frame that so many have followed gives way no longer, so a long series never stops for a crowded machine."""
 _MOST_UNDER_WAY_BYTES, _LEAST_UNDER_WAY_BYTES = 400 << 20, 32 << 20
 _MOST_BACKLOG_BYTES = 1 << 30
 _COPIES_UNDER_WAY = 3
@@ -83,8 +93,10 @@ class FrameBuffer:
         self._unerased = set(self.released)
         self._in_a_thread, self._has_draft = set[int](), set[int]()
         """Those being written or synced; and those in memory whose draft was begun."""
-        self._urgent, self._untried = set[int](), set[int]()
-        """Those to be synced now; and those whose first draft has neither been written nor failed."""
+        self._urgent, self._untried = set[int](), OrderedDict[int, float]()
+        """Those to be synced now; and those whose first draft has neither been written nor failed, since when."""
+        self._turns, self._added_s, self._was_late_s = 0.0, -math.inf, -math.inf
+        """How many frames may be sent now; when the last one came; and when a draft was last late."""
         self._erasing = 0
         self._disk_fails = self._flushing = False
         self._added, self._drafted, self._crowded, self._erasable, self._freed = Bell(), Bell(), Bell(), Bell(), Bell()
@@ -102,7 +114,8 @@ class FrameBuffer:
         serial, began_s = self.next_serial, time.monotonic()
         self.next_serial, self.came = serial + 1, self.came + 1
         draft_due_s = began_s + (0 if self._untried else draft_s)  # A disk that is behind is not waited for.
-        self._untried.add(serial)
+        self._untried[serial] = self._added_s = began_s
+        self._earn_turns(_size(pixels))
         self._in_memory[serial], self._unwritten[serial] = pixels, began_s
         self._held_bytes += _size(pixels)
         self._added.ring()
@@ -119,6 +132,15 @@ class FrameBuffer:
             self._crowded.ring()
             await self._freed.wait(_LOOK_AT_BACKLOG_S)
         return serial
+
+    async def take_turn(self, serial: int) -> None:
+        """Before a frame is sent. A kill takes the frames that have no draft, so those go first."""
+        while self._turns < 1 and self._late_s < _TOO_LATE_S and not (self._is_crowded or self._disk_fails):
+            is_lull = not self._untried and time.monotonic() > self._added_s + _LULL_S
+            if is_lull or self.next_serial - serial > _MOST_HELD_BACK:
+                break
+            await self._added.wait(_LOOK_AT_BACKLOG_S)
+        self._turns = max(self._turns - 1, 0)
 
     def label(self, serial: int) -> tuple[Label, Shape] | None:
         """Of a frame that an earlier start left, if it has one and can be read."""
@@ -180,6 +202,17 @@ class FrameBuffer:
             await self._freed.wait(_LOOK_AGAIN_S)
 
     @property
+    def _late_s(self) -> float:
+        """For how long the oldest frame has been without a draft."""
+        return time.monotonic() - next(iter(self._untried.values())) if self._untried else 0
+
+    def _earn_turns(self, frame_bytes: int) -> None:
+        if self._late_s > _LATE_S and len(self._untried) > _DRAFTERS:
+            self._turns, self._was_late_s = 0, self._added_s
+        earned = (self._added_s - self._was_late_s) / _RAMP_S
+        self._turns = min(self._turns + earned, max(_BURST_BYTES // frame_bytes, _BURST_FRAMES))
+
+    @property
     def _is_erasing(self) -> bool:
         return bool(self._unerased or self._erasing or self._spares or self.released & self._in_a_thread)
 
@@ -205,7 +238,8 @@ class FrameBuffer:
             self._has_draft.update(batch)
             drafted = await self._on_disk(self._writer(size), batch)
             self._unsynced |= drafted
-            self._untried.difference_update(batch)
+            for serial in batch:
+                self._untried.pop(serial, None)
             self._drafted.ring()
             if self._is_crowded:
                 self._crowded.ring()
@@ -322,7 +356,7 @@ class FrameBuffer:
             self._unsynced.pop(serial, None)
             self._has_draft.discard(serial)
             self._urgent.discard(serial)
-            self._untried.discard(serial)
+            self._untried.pop(serial, None)
             self._held_bytes -= _size(pixels)
             self._freed.ring()
 

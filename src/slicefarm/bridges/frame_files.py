@@ -82,6 +82,8 @@ def sync_file(file: Path) -> None:
     """Gives the draft its final name. After an `OSError`, only writing it again makes it safe."""
     with _draft(file).open("rb") as stream:
         os.fsync(stream.fileno())
+        # Later drafts then get these pages. In a virtual machine, fresh ones make a draft several times as slow.
+        os.posix_fadvise(stream.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
     _draft(file).replace(file)
     try:
         sync_directory(file.parent)

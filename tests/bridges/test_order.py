@@ -124,7 +124,9 @@ def test_a_series_tells_of_an_ignored_trigger_while_it_runs():
 
 
 @any_camera
-@pytest.mark.parametrize("ignored", [[1], [4], [9], [95], [99], range(30, 100), *(range(n, 100, n) for n in (2, 3, 5, 8))])
+@pytest.mark.parametrize(
+    "ignored", [[1], [4], [9], [95], [99], range(30, 100), *(range(n, 100, n) for n in (2, 3, 5, 8))]
+)
 def test_ignored_triggers_at_either_end_or_in_a_row_are_named(attributes, restart_at, ignored):
     for seed in range(10):
         draw = random.Random(seed)

@@ -271,6 +271,9 @@ def test_darks_of_which_no_image_came_count_as_lost(order, marked):
         ("", "d", "f pp", True),
         ("dfp", "f pp", "d f pp", False),
         ("", "f", "f pp", False),
+        ("", "d f pp", "f pp", True),
+        ("", "d f pp", "d f pp", False),
+        ("", "d f pp f pp", "f pp", False),
     ],
 )
 def test_so_do_those_that_were_due_or_waiting_when_a_series_was_missed(order, before, after, are_lost):

@@ -206,3 +206,14 @@ def test_a_restart_keeps_an_edit_that_was_heard(timeline, flats_s):
         later.hear(name, value, at(16))
     later.recall(timeline.as_read())
     assert "RotationStart was changed" in plan(later, 20).refusal
+
+
+@pytest.mark.parametrize(
+    ("first", "stamp_s", "is_warned"), [("Acquire", None, True), ("Acquire", 700, False), ("Done", None, False)]
+)
+def test_a_scan_that_may_hide_an_edit_from_before_the_bridges_start_says_so(first, stamp_s, is_warned):
+    timeline = Timeline({}, {})
+    for name, value in {"NumAngles": 60, "RotationStep": 3.0, "StartScan": first}.items():
+        timeline.hear(name, value, at(0), stamp_s)
+    timeline.hear("StartScan", "Acquire", at(10))
+    assert any("no time stamps" in note for note in plan(timeline, 12).notes) == is_warned

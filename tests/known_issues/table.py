@@ -19,10 +19,6 @@ OPEN_BUGS = {
     "A followed retake can keep old frames": [
         Plain("test_retakes.py::test_a_followed_retake_that_lost_its_first_projection_does_not_get_the_old_one"),
     ],
-    "A bridge's series can wait for flats or darks that were never taken": [
-        Plain("test_detectors.py::test_a_series_that_is_stopped_before_its_only_darks_does_not_wait_for_them"),
-    ],
-    "A bridge that is behind loses its queue if it is killed": [*shared("detectors/killed_pva_bridge_loses_frames")],
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
         Plain("test_centres.py::test_a_scan_in_wide_steps_whose_first_views_are_partly_blocked_gets_its_centre"),

@@ -61,15 +61,13 @@ class Report:
             log.info("%s: All %d frames are saved.", scan.name, frames)
             return
         rerun = shlex.join(["slicefarm", "rerun", scan.name, f"{scan.name.partition('/')[2]}-incomplete"])
-        advice = f"Once it has, reconstruct it from the rest with: {rerun} --incomplete"
+        advice = f"The scan will stall on the cluster. Once it has, reconstruct it from the rest with: {rerun}"
+        advice += " --incomplete"
         if lacking := [kind for kind in FRAME_KINDS[:2] if _lacks_all(scan, kind)]:
-            advice = f"It has no {lacking[0]}, so then take another scan's with: {rerun} --incomplete --flats-from SCAN"
+            advice = f"It has no {lacking[0]}, so take another scan's with: {rerun} --incomplete --flats-from SCAN"
         elif scan.settings.is_series:
-            advice = "Its whole volumes turn final."
-        text = (
-            f"{scan.name}: {sum(map(len, lost.values()))} of {frames} frames are lost. {' '.join(causes)} The scan "
-            f"will stall on the cluster. {advice}"
-        )
+            advice = "The scan will stall on the cluster. Its whole volumes turn final."
+        text = f"{scan.name}: {sum(map(len, lost.values()))} of {frames} frames are lost. {' '.join(causes)} {advice}"
         self.remark(Remark(text, is_loss=True))
 
     def abandoned(self, scan: LiveScan, why: str) -> None:

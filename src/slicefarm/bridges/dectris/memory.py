@@ -91,6 +91,8 @@ class Memory(msgspec.Struct):
     """By group, the length of a series of flats for its next scan, of which no image came."""
     lost_darks: dict[str, int] = {}
     """Likewise, and also if they were due and may have been missed."""
+    usual_darks: dict[str, int] = {}
+    """By group, how many led its last scan. A series that is missed may then have been darks too."""
     last_series_id: int | None = None
     closed_unmarked: tuple[str, FrameKind] | None = None
     """The last scan, if an unmarked series has closed it and the next has no flats or darks yet, and as which kind."""

@@ -136,8 +136,11 @@ class Sorter:
             self._end_scan()
         if (has_jumped and self._was_away) or not start:  # It may have been their projections, or a retake.
             darks = sum(len(part.ids) for part in self.memory.waiting if part.kind == "darks")
-            if darks or "darks" in self._options.before:  # A scan without flats waits anyway.
-                self.memory.lost_darks[self._assembly.owner.group] = darks or self._options.counts.get("darks", 1)
+            group, given = self._assembly.owner.group, self._options
+            is_due = "darks" in (given.before if given.order else given.counts)
+            darks = darks or self.memory.usual_darks.get(group) or given.counts.get("darks", 1) * is_due
+            if darks:  # A scan without flats waits anyway.
+                self.memory.lost_darks[group] = darks
             for part in list(self.memory.waiting):
                 self._give_up(part, "the bridge missed a series that followed them", is_loss=True)
         self.memory.last_series_id, self.memory.is_on_duty = message.series_id, True
@@ -356,6 +359,7 @@ class Sorter:
         for kind in FRAME_KINDS[:2]:
             if lost := self.memory.lost(kind).pop(group, 0):
                 lead.setdefault(kind, References(lost, were_taken=True))
+        self.memory.usual_darks[group] = lead["darks"].taken if "darks" in lead else 0
         return lead, notes
 
     def _end_scan(self) -> None:

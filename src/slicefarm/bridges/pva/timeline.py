@@ -20,6 +20,10 @@ from slicefarm.bridges.pva.plan import (
 )
 
 _OF_A_SCAN = (*ANGLE_VARIABLES, *REFERENCE_VARIABLES)
+_UNDATED = (
+    "The bridge started during this scan, and tomoscan's variables have no time stamps. If they were edited for the "
+    "next scan before that, the angles are wrong. Compare them with tomoscan's file."
+)
 _NARROW_S = 0.5
 """tomoscan takes longer than this from its start to its first projection."""
 _LATENCY_S = 0.3
@@ -84,7 +88,9 @@ class _Run:
     as_read: dict[str, object] = field(default_factory=dict)
     """What an earlier start of the bridge knew of its variables."""
     stamp_s: float | None = None
-    """That of its start, if it was under way when the bridge first heard of tomoscan."""
+    """That of its start, if it `was_under_way`."""
+    was_under_way: bool = False
+    """When the bridge first heard of tomoscan."""
     unseen_delay_s: float = 0
     """How much earlier than they seem its frames may have been taken, if they were the first to show the clock."""
 
@@ -133,7 +139,7 @@ class Timeline:
                 run.end = span
             if value != "Done":
                 self._open(span)
-                self._runs[-1].stamp_s = stamp_s if is_first else None
+                self._runs[-1].was_under_way, self._runs[-1].stamp_s = is_first, stamp_s if is_first else None
         elif before is None:
             self._settled[name], self._plan = value, None
             self._first_stamps |= {name: stamp_s} if stamp_s and name in _OF_A_SCAN else {}
@@ -187,6 +193,8 @@ class Timeline:
         if run and run.edited and has_angle:
             advice = advice_on_edit(run.edited, self._settled | self._given)
             doubt = doubt or f"{run.edited} was changed between the scan's start and its first projection.{advice}"
+        if run and run.was_under_way and not (run.as_read or (run.stamp_s and self._first_stamps)):
+            plan = replace(plan, notes=(*plan.notes, _UNDATED))
         return replace(self._state(run, plan), refusal=doubt or plan.refusal)
 
     def now(self) -> Plan:

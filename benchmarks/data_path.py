@@ -154,7 +154,7 @@ class _Run:
             waits_s.extend([time.monotonic() - due] * (index >= self._warm))
 
         async with AsyncClient.from_file(self._folder / "cluster.json") as client, asyncio.TaskGroup() as puts:
-            pipe.send(await client.open(_SCAN, self._settings))
+            pipe.send(await client.open(_SCAN, self._settings, "benchmark"))
             pipe.recv()
             began, waits_s = time.monotonic(), list[float]()
             for index in range(number, self._frames, self._stream.senders):

@@ -109,7 +109,8 @@ def _send(cluster: Path, load: Load, scan: tuple[str, float, list[str]], agree_s
     noise = np.random.default_rng().poisson(3000, (_DIFFERENT_FRAMES, load.rows, load.columns))
     bodies = [_packed(frame) if "packed" in load.way else frame.tobytes() for frame in noise.astype("<u2")]
     sent = Sent(frames=round(fps * load.seconds))
-    head = f"PUT /v1/scans/{name}/projections/%d HTTP/1.1\r\nHost: store\r\nAuthorization: Bearer {token}\r\n"
+    path = f"{URL(ingest[0]).path.rstrip('/')}/v1/scans/{name}"
+    head = f"PUT {path}/projections/%d HTTP/1.1\r\nHost: store\r\nAuthorization: Bearer {token}\r\n"
     head += "".join(f"{field}\r\n" for way, field in _FIELDS.items() if way in load.way)
     head += "Content-Type: application/octet-stream\r\n%sContent-Length: %d\r\n\r\n"
     due, start_at = asyncio.Queue[int](), agree_start()

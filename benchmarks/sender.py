@@ -137,7 +137,8 @@ class _Detector:
         due_at = start_at + scan.start_s
         late_s = max(0.0, time.time() - due_at)
         read = frames.read_once if self._frees else frames.read
-        return Sent(late_s, await open_and_stream(client, scan.name, scan.declared, self._exposures, read, due_at))
+        sent = await open_and_stream(client, scan.name, scan.declared, self._exposures, read, due_at, "benchmark")
+        return Sent(late_s, sent)
 
 
 def send(

@@ -153,8 +153,9 @@ def send_share(trial: Trial, cluster: Path, frames_in: Path, start_at: float, sh
             AsyncClient.from_file(cluster) as client,
             contextlib.aclosing(Pool(lambda _: access.token, access.authority)) as pool,
         ):
-            await client.open(trial.name, settings)
-            accepted = await pool.request("PUT", access.endpoints[0], path, msgspec.json.encode(settings))
+            await client.open(trial.name, settings, "benchmark")
+            opening = msgspec.json.encode(msgspec.to_builtins(settings) | {"acquisition": "benchmark"})
+            accepted = await pool.request("PUT", access.endpoints[0], path, opening)
             urls = msgspec.json.decode(accepted, type=Accepted).ingest
             for kind in FRAME_KINDS[:2]:
                 references = _band(frames[kind], range(settings.count(kind)), rows)

@@ -22,6 +22,7 @@ showed, its cause, its fix and its test.
 - [one-process](one-process.md): Threads in place of a store's helper processes, and what that cost.
 - [store-gate](store-gate.md): Giving turns before bodies cross, and never resending what only waits.
 - [slow-stores](slow-stores.md): Acknowledgements behind slow, unequal links.
+- [acquisitions](acquisitions.md): Binding a scan to one taking of its frames, in place of guessing from refusals.
 - [acknowledgements](acknowledgements.md): What frames and readers waited for on one busy machine.
 - [huge-blobs](huge-blobs.md): Frames and slices of a gigabyte.
 - [store-front](store-front.md): A store's own HTTP server, and threads against processes.

@@ -53,3 +53,5 @@ A series is taken in order, so its volumes do not wait, and only repeated refusa
 The slices of any scan that is opened twice wait for 1 to 11 s. A store may now write 16 small values of an open scan in the ledger. A sound scan can fail, and need a re-run, if a stray sender over plain HTTP is refused ten times in a row, or for the first three projections, while the first is live.
 
 **Test.** `tests/detector/test_two_senders.py`, and `tests/coordinator/test_joining_senders.py` for the leader's part. Those for senders that opened the scan empty run at 100 frames a second too. Two tries at forcing a stale count on real nodes passed without the fix.
+
+**Later.** [Named acquisitions](acquisitions.md) replaced all of this.

@@ -55,6 +55,8 @@ class Client:
     def __init__(self, http: aiohttp.ClientSession, access: Access, history: History) -> None:
         self.history, self.access, self.endpoints = history, access, access.endpoints
         self.ingest: dict[str, list[str]] = {}
+        self._acquisitions: dict[str, dict[str, str]] = {}
+        """What a later `open` of each scan names, as a sender that resumes does."""
         self.links: dict[str, tuple[str, str]] = {}
         """The last link to a slice that each token was given, after its scan."""
         self.saved: dict[str, tuple[str, Pixels]] = {}
@@ -78,7 +80,11 @@ class Client:
         return self.using(token)
 
     async def open(self, url: str, scan: Scan) -> Call:
-        return await self._call("open", "PUT", url, scan.name, body=msgspec.json.encode(scan.settings()))
+        while True:
+            body = scan.settings() | self._acquisitions.get(scan.name.partition("/volumes/")[0], {})
+            call = await self._call("open", "PUT", url, scan.name, body=msgspec.json.encode(body))
+            if not call.ok or scan.name in self.ingest:  # Otherwise a first `open` beside it has chosen the name.
+                return call
 
     async def reopen(self, url: str, scan: Scan) -> Call:
         other = scan.settings() | {"center": scan.center + 1}
@@ -257,7 +263,10 @@ class Client:
             return facts | {"holders": named[1].split(" and ") if named else []}
         match action:
             case "open" if "/reruns/" not in reply.url.path:
-                self.ingest[name] = msgspec.json.decode(content, type=Accepted).ingest
+                accepted = msgspec.json.decode(content, type=Accepted)
+                own = {"acquisition": accepted.acquisition} if accepted.acquisition else {}
+                if not own or self._acquisitions.setdefault(name.partition("/volumes/")[0], own) == own:
+                    self.ingest[name] = accepted.ingest
             case "open" | "status" | "archive":
                 return {"report": msgspec.json.decode(content, type=ScanStatus)}
             case "frame":

@@ -16,6 +16,7 @@ from slicefarm.access.routes import token_routes
 from slicefarm.coordinator.api import public
 from slicefarm.coordinator.api.looking import Looking
 from slicefarm.coordinator.api.openapi.operations import ERRORS
+from slicefarm.model.acquisitions import PREFIX
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import ScanSettings
 from slicefarm.store.receiving.ingest import Ingest
@@ -45,7 +46,7 @@ class Witness:
         self.document, self.succeeded, self.codes = document, set(), set()
 
     def __call__(self, reply, **_):
-        request, url = reply.request, urlsplit(reply.request.url)
+        request, url = reply.request, urlsplit(PREFIX.sub("", reply.request.url))  # An ingest URL stands for its store.
         candidates = [
             (found.groupdict(), operation)
             for (method, path), operation in operations(self.document).items()

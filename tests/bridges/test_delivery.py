@@ -5,6 +5,7 @@ import errno
 import itertools
 import os
 import random
+import shutil
 import socket
 import threading
 import uuid
@@ -226,8 +227,8 @@ async def test_a_stalled_disk_keeps_no_frame_from_the_cluster(farm, bridges, mon
 async def test_a_scan_goes_on_although_every_store_that_it_began_with_is_gone(farm, bridges, monkeypatch):
     real, calls, scan = AsyncClient.open, itertools.count(), new_scan()
 
-    async def open_scan(client, name, settings):
-        is_new = await real(client, name, settings)
+    async def open_scan(client, name, settings, acquisition):
+        is_new = await real(client, name, settings, acquisition)
         if not next(calls):
             client._open_scans[name].ingest_urls[:] = [f"http://127.0.0.1:{gone.getsockname()[1]}"]
         return is_new
@@ -323,6 +324,31 @@ def test_a_spool_of_an_earlier_release_is_delivered_whole(farm, bridges, release
     saved = [farm.get(f"{scan_path(scan.name)}/{kind}/{index}").content for kind, index in slots]
     assert [set(np.frombuffer(frame, "<u2")) for frame in saved] == [{1000 + n} for n in range(16)]
     assert farm.status(scan)["center"] == CENTER and not bridges.held_files()
+
+
+async def test_a_scan_that_an_earlier_release_began_without_naming_its_acquisition_is_finished(farm, bridges):
+    real_open, real_put, names = AsyncClient.open, uploader.Uploader._put, []
+
+    async def open_unnamed(client, name, settings, acquisition):
+        names.append(name)
+        return await real_open(client, name, settings)
+
+    async def put_some(self, scan, kind, index, packed):
+        if index > 4:
+            await asyncio.to_thread(eventually, lambda: farm.get(scan_path(names[0])).json()["acquisition"])
+            raise Problem(403, "forbidden", "The bridge ends here.")
+        await real_put(self, scan, kind, index, packed)
+
+    fixture = zipfile.ZipFile(Path(__file__).with_name("spool-0.8.0.zip"))
+    fixture.extractall(bridges.spool)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(AsyncClient, "open", open_unnamed)
+        patch.setattr(uploader.Uploader, "_put", put_some)
+        assert await run(farm, bridges) == 4
+    shutil.rmtree(bridges.spool)
+    fixture.extractall(bridges.spool)
+    assert await run(farm, bridges) == 0
+    assert farm.get(scan_path(names[0])).json()["saved_frames"] == 16 and not bridges.held_files()
 
 
 @pytest.mark.parametrize("deleted", [1, 2])

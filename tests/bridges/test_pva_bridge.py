@@ -321,7 +321,8 @@ def test_a_reconnection_in_mid_scan_loses_only_what_was_published_meanwhile(farm
     shooter.shoot("projections", frames[7:])
     bridge.exits(3)
     assert "never came: projections 4-5." in bridge.log
-    farm.ingest = farm.ask("PUT", scan_path(scan.name), json=recipe_settings(farm, scan)).json()["ingest"]
+    resuming = recipe_settings(farm, scan) | {"acquisition": farm.status(scan)["acquisition"]}
+    farm.ingest = farm.ask("PUT", scan_path(scan.name), json=resuming).json()["ingest"]
     farm.send(scan, [("projections", 4), ("projections", 5)])
     farm.check(scan)
 

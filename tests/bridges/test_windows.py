@@ -81,7 +81,7 @@ def test_a_series_after_many_turns_begins_at_the_same_angle_without_them():
 
 
 async def test_a_series_that_finds_no_room_is_declared_with_the_length_at_which_it_ended():
-    async def open_if_short(name, settings):
+    async def open_if_short(name, settings, acquisition):
         if settings.angles > 100:
             raise Problem(429, "no_room", "It is too long.")
 

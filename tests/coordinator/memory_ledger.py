@@ -24,8 +24,10 @@ class MemoryLedger:
         self.served.update(read)
         return Outcome(succeeded, {key: self.values[key] for key in read if key in self.values})
 
-    async def add(self, entries, expect, at=None, may_wait_s=0):
+    async def add(self, entries, expect, at=None, may_wait_s=0, claim=None):
         is_expected = all(self.values.get(key) == value for key, value in expect.items())
+        is_expected &= all(self.values.get(key, value) == value for key, value in (claim or {}).items())
+        self.values.update(claim if claim and is_expected else {})
         taken = add_to_blocks(self.values, entries, at) if is_expected else None
         await self.transact()
         return taken

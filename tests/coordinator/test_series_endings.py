@@ -6,9 +6,11 @@ from unittest.mock import patch
 
 import pytest
 from aiohttp.test_utils import make_mocked_request
+from msgspec.structs import asdict
 
 from slicefarm.blobs.manifests import MANIFEST_MISSING
 from slicefarm.coordinator.api.public import put_rerun, put_scan
+from slicefarm.model.acquisitions import Opening
 from slicefarm.model.api import Absent
 from slicefarm.model.errors import Problem
 from slicefarm.model.events import EVENTS_PREFIX, events_in
@@ -190,7 +192,11 @@ async def test_what_older_nodes_would_get_wrong_waits_until_the_upgrade_is_final
     acquiring(stage := Stage(), range(WINDOW))
     stage.settle()
     handler, names, body = {
-        "scan": (put_scan, {"name": "b"}, series_settings(10, rows=2, columns=16, earlier_projections=5)),
+        "scan": (
+            put_scan,
+            {"name": "b"},
+            Opening(**asdict(series_settings(10, rows=2, columns=16, earlier_projections=5))),
+        ),
         "rerun": (put_rerun, {"name": "a", "rerun": "b"}, Rerun(incomplete=True)),
     }[what]
     request = make_mocked_request("PUT", "/", match_info={"group": "g", **names})

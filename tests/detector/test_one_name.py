@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from slicefarm import AsyncClient, Problem
 from slicefarm.client.reuse import Reuse
 from slicefarm.detector import submission
+from slicefarm.detector.joining import acquisition_of
 from slicefarm.detector.schedule import Share, frames_of, schedule
 from slicefarm.detector.simulation import open_and_stream
 from slicefarm.detector.submission import send_file
@@ -58,8 +59,12 @@ def scan():
     return f"names/{uuid.uuid4().hex}"
 
 
-async def interrupted(client, scan, frames, settings=SETTINGS):
-    await client.open(scan, settings)
+FIRST = acquisition_of(read_frame(File(), *PROJECTIONS[0]))
+REFUSED = "Other pixels|holds the acquisition"
+
+
+async def interrupted(client, scan, frames, settings=SETTINGS, acquisition=FIRST):
+    await client.open(scan, settings, acquisition)
     await asyncio.gather(*(client.put_frame(scan, *frame, read_frame(File(), *frame)) for frame in frames))
 
 
@@ -71,9 +76,14 @@ async def held(client, scan):
     return found
 
 
-async def race(client, scan, files):
+async def race(cluster_file, scan, files):
     """Gives the files that got through."""
-    outcomes = await asyncio.gather(*(send_file(client, scan, file) for file in files), return_exceptions=True)
+
+    async def send(file):
+        async with AsyncClient.from_file(cluster_file) as own:
+            await send_file(own, scan, file)
+
+    outcomes = await asyncio.gather(*map(send, files), return_exceptions=True)
     assert {outcome.code for outcome in outcomes if outcome} == {"conflict"}
     return [file for file, outcome in zip(files, outcomes, strict=True) if not outcome]
 
@@ -89,7 +99,7 @@ async def race(client, scan, files):
 )
 async def test_another_file_adds_nothing_and_the_first_carries_on(client, scan, saved, differing):
     await interrupted(client, scan, saved)
-    with pytest.raises(Problem, match="Other pixels"):
+    with pytest.raises(Problem, match=REFUSED):
         await send_file(client, scan, File(differing))
     assert await held(client, scan) == File().pixels(saved)
     await send_file(client, scan, File())
@@ -100,7 +110,7 @@ async def test_a_refused_file_adds_no_borrowed_flats(client, scan):
     await send_file(client, lender := f"{scan}-lender", File())
     reuse = Reuse(flats_from=lender)
     await interrupted(client, scan, PROJECTIONS[:1], await reuse.settings(client, SETTINGS))
-    with pytest.raises(Problem, match="Other pixels"):
+    with pytest.raises(Problem, match=REFUSED):
         await send_file(client, scan, File(PROJECTIONS), reuse=reuse)
     assert list(await held(client, scan)) == PROJECTIONS[:1]
 
@@ -188,22 +198,33 @@ async def test_a_scan_that_was_begun_without_the_note_on_closing_darks_resumes(c
     assert await held(client, scan) == File().pixels()
 
 
-async def test_a_scan_with_only_shared_frames_goes_to_either_file(client, scan):
+async def test_a_scan_with_only_shared_frames_stays_its_own_files(client, scan):
     await interrupted(client, scan, REFERENCES)
-    await send_file(client, scan, other := File(PROJECTIONS))
-    assert await held(client, scan) == other.pixels()
+    with pytest.raises(Problem, match="holds the acquisition"):
+        await send_file(client, scan, File(PROJECTIONS))
+    await send_file(client, scan, File())
+    assert await held(client, scan) == File().pixels()
+
+
+async def test_a_file_carries_on_what_another_program_began_with_its_projections(client, scan):
+    await interrupted(client, scan, saved := FRAMES[:9], acquisition="its own name")
+    with pytest.raises(Problem, match="holds the acquisition"):
+        await send_file(client, scan, File(saved[-1:]))
+    assert await held(client, scan) == File().pixels(saved)
+    await send_file(client, scan, File())
+    assert await held(client, scan) == File().pixels()
 
 
 @pytest.mark.parametrize("differing", [PROJECTIONS, PROJECTIONS[40:], REFERENCES[3:]])
-async def test_of_two_files_that_start_together_one_gets_the_whole_scan(client, scan, differing):
-    [winner] = await race(client, scan, [File(), File(differing)])
+async def test_of_two_files_that_start_together_one_gets_the_whole_scan(client, cluster_file, scan, differing):
+    [winner] = await race(cluster_file, scan, [File(), File(differing)])
     assert await held(client, scan) == winner.pixels()
 
 
 @pytest.mark.parametrize("differing", [PROJECTIONS, REFERENCES[2:]])
-async def test_of_two_files_that_resume_together_one_gets_the_whole_scan(client, scan, differing):
+async def test_of_two_files_that_resume_together_one_gets_the_whole_scan(client, cluster_file, scan, differing):
     await interrupted(client, scan, FRAMES[:1])
-    [winner] = await race(client, scan, [File(), File(differing)])
+    [winner] = await race(cluster_file, scan, [File(), File(differing)])
     assert await held(client, scan) == winner.pixels()
 
 
@@ -218,7 +239,7 @@ async def test_a_frame_that_slips_in_after_the_check_keeps_the_scan_from_complet
     monkeypatch.setattr(submission, "saved_frames", then_a_rival)
     await interrupted(client, scan, REFERENCES)
     with pytest.raises(Problem, match="Other pixels"):
-        await send_file(client, scan, File(PROJECTIONS))
+        await send_file(client, scan, File(PROJECTIONS[1:]))
     assert FRAMES[-1] not in await held(client, scan)
 
 
@@ -228,7 +249,7 @@ async def test_a_stalled_scan_is_checked_too(start_farm, scan):
         await interrupted(client, scan, saved := FRAMES[30:40])
         stalled = {"state": "stalled", "saved_frames": len(saved)}.items()
         await asyncio.to_thread(eventually, lambda: farm.get(scan_path(scan)).json().items() >= stalled)
-        with pytest.raises(Problem, match="Other pixels"):
+        with pytest.raises(Problem, match=REFUSED):
             await send_file(client, scan, File(FRAMES[:31]))
         assert (await client.status(scan)).state == "stalled"
         assert await held(client, scan) == File().pixels(saved)
@@ -238,23 +259,24 @@ async def test_a_simulation_of_another_seed_adds_nothing(client, cluster_file, s
     await interrupted(client, scan, saved := FRAMES[100:101], replace(SETTINGS, deadline_s=60))
     flags = "--rows 2 --columns 16 --angles 150 --flats 3 --darks 2 --fps 1e5 --senders 2"
     command = "simulate", "--cluster", cluster_file, "--scan", scan, *flags.split()
-    assert "Other pixels" in await asyncio.to_thread(refusal, *command, "--seed", 1)
+    assert "holds the acquisition" in await asyncio.to_thread(refusal, *command, "--seed", 1)
     assert await held(client, scan) == File().pixels(saved)
     await asyncio.to_thread(succeeds, *command)
     assert await held(client, scan) == File().pixels()
 
 
 @pytest.mark.parametrize("darks", [0, 2])
-async def test_of_two_seeds_that_start_at_once_one_adds_nothing(client, scan, darks):
+async def test_of_two_seeds_that_start_at_once_one_adds_nothing(client, cluster_file, scan, darks):
     async def send(seed):
         read = functools.partial(read_frame, SyntheticScan(settings, seed))
         share = schedule(settings, Share(seed, 2), flats_last=bool(seed))
-        await open_and_stream(client, scan, settings, share, read, start_at, read)
+        async with AsyncClient.from_file(cluster_file) as own:
+            await open_and_stream(own, scan, settings, share, read, start_at, acquisition_of(read(*PROJECTIONS[0])))
 
     settings = replace(SETTINGS, darks=darks, flats=4)
     start_at = time.time() + 1
     outcomes = await asyncio.gather(send(0), send(1), return_exceptions=True)
-    assert outcomes.count(None) == 1 and "Other pixels" in str(outcomes[0] or outcomes[1])
+    assert outcomes.count(None) == 1 and "holds the acquisition" in str(outcomes[0] or outcomes[1])
     winner = SyntheticScan(settings, outcomes.index(None))
     saved = await held(client, scan)
     assert saved == {frame: read_frame(winner, *frame).tobytes() for frame in saved} != {}

@@ -6,6 +6,7 @@ from itertools import pairwise
 from pathlib import Path
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from slicefarm.client.reuse import Reuse
@@ -23,14 +24,14 @@ class Writer:
         self.whole_s = {frame: time.monotonic() + at * interval_s for at, frame in enumerate(FRAMES, 24 - len(FRAMES))}
 
     def whole_frames(self, planned, wanted):
-        yield from ((frame, None) for frame in wanted if self.whole_s[frame] <= time.monotonic())
+        yield from ((frame, np.zeros(1)) for frame in wanted if self.whole_s[frame] <= time.monotonic())
 
 
 class Cluster:
     def __init__(self):
         self.saved_s = {}
 
-    async def open(self, scan, settings):
+    async def open(self, scan, settings, acquisition):
         return True
 
     async def put_frame(self, scan, kind, index, pixels):

@@ -43,7 +43,7 @@ async def client(coordinator):
 
 def streaming(client, start_at, read=None):
     read = read or functools.partial(read_frame, SOURCE)
-    return asyncio.create_task(open_and_stream(client, "g/s", SOURCE.settings, EXPOSURES, read, start_at))
+    return asyncio.create_task(open_and_stream(client, "g/s", SOURCE.settings, EXPOSURES, read, start_at, "a"))
 
 
 async def test_no_frame_goes_before_it_is_due(client, store):
@@ -82,7 +82,7 @@ async def test_a_sender_holds_at_most_512_small_frames_through_an_outage(client,
 
     store.running.clear()
     exposures = schedule(source.settings, Share())
-    sending = asyncio.create_task(open_and_stream(client, "g/s", source.settings, exposures, read, time.time()))
+    sending = asyncio.create_task(open_and_stream(client, "g/s", source.settings, exposures, read, time.time(), "a"))
     await asyncio.sleep(1)
     assert len(held) <= 512
     store.running.set()

@@ -6,16 +6,6 @@ The names of plain tests say what should hold, and does not.
 from tests.known_issues.rows import Plain, shared
 
 OPEN_BUGS = {
-    "Two senders can mix one scan": [
-        *shared("detectors/two_senders_mix_one_scan"),
-        Plain("test_senders.py::test_a_retake_in_large_batches_gives_no_slice"),
-        Plain("test_senders.py::test_a_retake_whose_flats_are_refused_gives_no_slice"),
-        Plain("test_senders.py::test_a_fast_scans_creator_owns_up_in_time_if_it_fills_anothers_gaps"),
-        Plain("test_senders.py::test_two_acquisitions_over_plain_http_that_stop_where_they_meet_give_no_slice"),
-        Plain("test_senders.py::test_a_retake_over_plain_http_that_stops_at_its_first_refusal_gives_no_slice"),
-        Plain("test_senders.py::test_a_retake_that_opens_the_scan_again_after_each_refusal_is_no_resumption"),
-        Plain("test_senders.py::test_a_retake_is_noticed_although_it_does_not_own_up"),
-    ],
     "A followed retake can keep old frames": [
         Plain("test_retakes.py::test_a_followed_retake_that_lost_its_first_projection_does_not_get_the_old_one"),
     ],

@@ -1,6 +1,7 @@
 """Additions to blocks, at members that share a back end which is slow, reorders and loses answers."""
 
 import asyncio
+import contextlib
 import random
 
 import pytest
@@ -25,7 +26,7 @@ class BackEnd:
         self.applied.append(txn := request.txn)
         if succeeded := all(self.values.get(key) == value for key, value in txn.expect.items()):
             self.values |= txn.put
-            for key, value in txn.put.items():
+            for key, value in (each for each in txn.put.items() if each[0] != "claimed"):
                 self.written_at = {(key, n): len(self.applied) for n in Block.decode(value).entries} | self.written_at
         if self.chance.random() < self.losing:
             raise unavailable("The answer is lost.")
@@ -52,8 +53,8 @@ async def members(back_end):
         task.cancel()
 
 
-def adding(entries, key="b", expect=(), **fields):
-    txn = Txn(add={key: entries}, expect=dict(expect))
+def adding(entries, key="b", expect=(), claim=None, **fields):
+    txn = Txn(add={key: entries}, expect=dict(expect), claim={"claimed": claim} if claim else {})
     return Request(**{"caller": "store", "floor": 0, "round": 0, "token": "now", "txn": txn} | fields)
 
 
@@ -166,3 +167,32 @@ async def test_a_write_that_etcd_has_dropped_holds_up_the_next_additions_only_br
         assert (await members[0].apply(adding({1: b""}, replicated=True))).succeeded
     with pytest.raises(Problem, match="not answered"):
         await dropped
+
+
+@pytest.mark.parametrize("seed", range(20))
+async def test_of_callers_that_claim_one_key_only_those_with_the_winning_value_add_anything(back_end, members, seed):
+    async def add(number):
+        await asyncio.sleep(back_end.chance.uniform(0, 0.02))
+        request = adding({number: (own := b"%d" % (number % 4))}, f"b{number % 2}", claim=own)
+        while True:
+            with contextlib.suppress(Problem):
+                return (await members[number % 3].apply(request)).succeeded
+
+    back_end.chance, back_end.most_wait_s, back_end.losing = random.Random(seed), 0.01, 0.1
+    succeeded = await asyncio.gather(*map(add, range(24)))
+    own = range(int(won := back_end.values["claimed"]), 24, 4)
+    assert back_end.entries("b0") | back_end.entries("b1") == dict.fromkeys(own, won)
+    assert succeeded == [number in own for number in range(24)]
+
+
+async def test_a_claim_costs_no_transaction_of_its_own_however_long_its_scan_lasts(back_end, members):
+    for number in range(10):
+        assert (await members[0].apply(adding({number: b""}, claim=b"a"))).succeeded
+        await asyncio.sleep(10)
+    assert len(back_end.applied) == 10
+
+
+async def test_no_refusal_rests_on_a_remembered_claim(back_end, members):
+    await members[0].apply(adding({0: b""}, claim=b"a"))
+    del back_end.values["claimed"]
+    assert (await members[0].apply(adding({1: b""}, claim=b"b"))).succeeded

@@ -22,6 +22,8 @@ from slicefarm.net.event_loop import run_loop
 from slicefarm.store.measuring.heartbeat import _QUIET_S
 from tests.waiting import eventually
 
+ACQUISITION = "tests"
+
 
 def scan_path(name):
     return f"/v1/scans/{quote(name)}"
@@ -86,7 +88,10 @@ class Farm:
         return reply
 
     def declare(self, scan):
-        return self.ask("PUT", scan_path(scan.name), json=scan.settings)
+        """All its scans name one acquisition, so that they can share `ingest`. Releases up to 0.10.0 know none."""
+        reply = self.ask("PUT", scan_path(scan.name), json={"acquisition": ACQUISITION} | scan.settings)
+        is_unknown = reply.status_code == 422 and "unknown field `acquisition`" in reply.text
+        return self.ask("PUT", scan_path(scan.name), json=scan.settings) if is_unknown else reply
 
     def open(self, scan):
         reply = self.declare(scan)

@@ -11,7 +11,7 @@ from slicefarm import Client
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import ScanSettings, volume_name
-from tests.system.farm import problem_code, scan_path
+from tests.system.farm import ACQUISITION, problem_code, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_series import begin, random_series, send, volume
 from tests.waiting import eventually
@@ -19,7 +19,7 @@ from tests.waiting import eventually
 
 def send_measured(client, farm, scan, angles, indexes):
     begin(farm, scan)
-    client.open(scan.name, msgspec.convert(scan.settings, ScanSettings))
+    client.open(scan.name, msgspec.convert(scan.settings, ScanSettings), ACQUISITION)
     frames = scan.frames["projections"]
     with ThreadPoolExecutor(8) as senders:
         list(senders.map(lambda k: client.put_frame(scan.name, "projections", k, frames[k], angles[k]), indexes))

@@ -5,10 +5,15 @@ import shutil
 import signal
 
 import h5py
+import msgspec
 import pytest
 
 from checker.lab.copies import copies_in
-from slicefarm.model.sidecars import is_sidecar
+from slicefarm.blobs.sidecars import pack_declaration
+from slicefarm.model.records import Header
+from slicefarm.model.scan import ScanSettings
+from slicefarm.model.sidecars import Declaration, is_sidecar
+from slicefarm.store.keeping.disk import Disk
 from tests.system import test_series as many
 from tests.system import test_tombstones
 from tests.system.commands import slicefarm, succeeds
@@ -494,16 +499,21 @@ def test_a_restored_ledger_makes_no_folder_for_a_scan_that_was_erased(tmp_path):
         assert not sidecars_in(folder)
 
 
+def declare_mixed(folder, scan, recipe):
+    """On the stores' disks, as a leader of 0.10.0 did."""
+    settings = msgspec.convert(scan.settings, ScanSettings)
+    header = Header(recipe["id"], "stalled", 0, recipe["engine"], is_series=settings.is_series)
+    sidecar = pack_declaration(Declaration(scan.name, header, settings, is_mixed=True), replacing="declaration.5")
+    for store in folder.glob("store-?"):
+        Disk(store, print, print).write(header.id, sidecar.blobs)
+
+
 def test_a_stalled_mixture_still_fails_after_a_rebuild(tmp_path):
     with running(folder := tmp_path / "farm", 1) as farm:
         farm.open(scan := random_scan())
-        farm.send(scan, scan.slots[:9])
-        assert farm.declare(scan).ok
-        for index in range(3):
-            assert farm.put(scan, "projections", index, scan.frames["projections"][9].tobytes()).status_code == 409
-        farm.send(scan, scan.slots[9:-1])
-        farm.wait(scan, "stalled")
-        eventually(lambda: not farm.cluster()["audits_pending"])
+        farm.send(scan, scan.slots[:-1])
+        recipe = farm.get(f"{scan_path(scan.name)}/recipe").json()
+    declare_mixed(folder, scan, recipe)
     lose_ledger(folder, None)
     with running(folder, 1) as farm:
         rebuild(farm)
@@ -533,11 +543,8 @@ def test_a_mixed_series_that_is_still_sending_stays_stopped_after_a_rebuild(tmp_
     with test_tombstones.running(folder := tmp_path / "farm", stores=2, stall_after_s=600) as farm:
         many.begin(farm, series)
         many.send(farm, series, range(6))
-        assert farm.declare(series).ok
-        for index in range(3):
-            assert farm.put(series, "projections", index, series.frames["projections"][9].tobytes()).status_code == 409
-        many.send(farm, series, range(6, 9))
-        eventually(lambda: sum(copy.name.startswith("declaration.1.") for copy in sidecars_in(folder)) == 2)
+        recipe = farm.get(f"{scan_path(series.name)}/recipe").json()
+    declare_mixed(folder, series, recipe)
     lose_ledger(folder, None)
     with test_tombstones.running(folder, stores=2, stall_after_s=600) as farm:
         rebuild(farm)

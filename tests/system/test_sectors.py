@@ -19,7 +19,7 @@ from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import with_found_center
 from slicefarm.worker.spilling import scratch_bytes, scratch_folder
 from tests.engine.scans import reader
-from tests.system.farm import scan_path
+from tests.system.farm import ACQUISITION, scan_path
 from tests.system.scans import Scan, random_scan
 from tests.system.test_reruns import rerun
 from tests.waiting import eventually
@@ -191,7 +191,7 @@ def test_previews_show_the_projections_that_sums_with_measured_angles_lack(start
     angles[steps_back_at] -= 0.7
     farm.open(Scan(scan.name, scan.settings | planned, scan.frames))
     with Client.from_file(farm.file) as client:
-        client.open(scan.name, msgspec.convert(scan.settings | planned, ScanSettings))
+        client.open(scan.name, msgspec.convert(scan.settings | planned, ScanSettings), ACQUISITION)
         for kind, index in scan.slots[:-1]:
             is_projection = kind == "projections"
             client.put_frame(scan.name, kind, index, scan.frames[kind][index], angles[index] if is_projection else None)

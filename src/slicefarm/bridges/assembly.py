@@ -11,6 +11,7 @@ from typing import Any
 import msgspec
 
 from slicefarm.bridges.pixels import Shape
+from slicefarm.model.records import digest_of
 from slicefarm.model.scan import FRAME_KINDS, MAX_REFERENCE_FRAMES, FrameKind, ScanSettings
 from slicefarm.model.selection import runs_of
 
@@ -95,6 +96,8 @@ class LiveScan(msgspec.Struct, kw_only=True):
 
     settings: ScanSettings | None = None
     """Once the cluster has accepted it."""
+    acquisition: str | None = None
+    """Spools up to 0.10.0 lack this."""
     lenders: dict[FrameKind, str] = {}
     lent_parts: dict[FrameKind, list[int]] = {}
     """The frames that it gets from a lender which lacks some."""
@@ -269,6 +272,7 @@ class Assembly(msgspec.Struct):
         counts: dict[FrameKind, int] = {"darks": 0, "flats": 0, "projections": projections}
         placed: dict[FrameKind, dict[int, int | None]] = {kind: {} for kind in FRAME_KINDS}
         scan = LiveScan(name=name, shape=shape, geometry=plan, notes=[source], counts=counts, placed=placed)
+        scan.acquisition = digest_of(source.encode())
         self.taken += 1
         scan.number, scan.unseen_after, scan.chosen = self.taken, self.unseen_after, owner.chosen
         self.scans.append(scan)

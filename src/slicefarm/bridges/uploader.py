@@ -22,6 +22,7 @@ from slicefarm.bridges.pixels import Packed, UnusableError
 from slicefarm.bridges.report import Report
 from slicefarm.bridges.spool import Spool
 from slicefarm.client import AsyncClient, Problem, Reuse, ScanSettings
+from slicefarm.model.records import digest_of
 from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind
 from slicefarm.net.loops import Bell
 from slicefarm.net.tasks import together
@@ -225,7 +226,7 @@ class Uploader:
                 for index in [index for index, serial in placed.items() if serial is None]:
                     if (kind, index) not in known:
                         scan.lose("went to another cluster, or to one that has forgotten them", kind, index)
-        await self._ask_for_room(scan.name, settings)
+        await self._ask_for_room(scan, scan.name, settings)
 
     async def _open_with(self, scan: LiveScan, choices: Choices) -> ScanSettings:
         previous = await self._find_previous(scan, choices)
@@ -266,7 +267,7 @@ class Uploader:
         name = next(names)
         while True:
             try:
-                await self._ask_for_room(name, settings)
+                await self._ask_for_room(scan, name, settings)
                 return name, settings
             except _NotNowError as reason:
                 taken = max(scan.counts["projections"] + scan.may_lack_its_last, settings.window or 0)
@@ -288,9 +289,15 @@ class Uploader:
                 else:
                     raise
 
-    async def _ask_for_room(self, name: str, settings: ScanSettings) -> None:
+    async def _ask_for_room(self, scan: LiveScan, name: str, settings: ScanSettings) -> None:
+        async def open_it() -> None:
+            await self._client.open(name, settings, scan.acquisition)
+            if not scan.acquisition:  # The earlier release named none, so the cluster has chosen one for its frames.
+                scan.acquisition = (await self._client.status(name)).acquisition or digest_of(scan.notes[0].encode())
+                await open_it()
+
         try:
-            await self._retrying(functools.partial(self._client.open, name, settings), wait_for_room=False)
+            await self._retrying(open_it, wait_for_room=False)
         except Problem as problem:
             if problem.status != 429:
                 raise
@@ -447,7 +454,7 @@ class Uploader:
                     self._next_look_up_s = time.monotonic() + _LONGEST_WAIT_S
                     with contextlib.suppress(Problem):
                         await self._client.status(scan.name)  # A cluster that has forgotten it must not begin it anew.
-                        await self._client.open(scan.name, scan.settings)
+                        await self._client.open(scan.name, scan.settings, scan.acquisition)
                 raise
 
         await self._retrying(attempt)

@@ -5,6 +5,7 @@ import math
 import time
 from collections.abc import Awaitable, Callable
 
+from slicefarm.model.acquisitions import prefix_of
 from slicefarm.model.api import Accepted
 from slicefarm.model.errors import Problem
 
@@ -39,5 +40,7 @@ class IngestUrls(list[str]):
         self._asked_at = time.monotonic()
 
     def _take(self, accepted: Accepted) -> None:
-        self[:] = accepted.ingest
+        """Without their acquisition, so that all scans share the stores' connections."""
+        prefix = prefix_of(accepted.acquisition) if accepted.acquisition else ""
+        self[:] = [url.removesuffix(prefix) for url in accepted.ingest]
         self._homes = set(self[: accepted.preferred or 0])

@@ -29,7 +29,6 @@ from slicefarm.client.homes import IngestUrls
 from slicefarm.client.retries import Retrier
 from slicefarm.client.stragglers import Stragglers
 from slicefarm.model.errors import Problem
-from slicefarm.model.joining import MIXES_HEADER
 from slicefarm.model.measured import ANGLES_HEADER
 from slicefarm.net.connections import Body, Bytes, size_of
 from slicefarm.net.loops import Bell
@@ -183,8 +182,6 @@ class Ingest:
         headers = {**each[0], SIZES_HEADER: ",".join(str(len(body)) for body in bodies)}
         for name in {DIGESTS_HEADER, ANGLES_HEADER} & set[str]().union(*each):
             headers[name] = ",".join(own.get(name, "") for own in each)
-        if MIXES_HEADER in headers:  # After a refusal each frame goes alone, with its own.
-            headers[MIXES_HEADER] = min(own.get(MIXES_HEADER, "0") for own in each)
         try:
             await self._send(urls, f"{key[0]}/{','.join(indexes)}", list(bodies), headers, is_large)
         except Problem as problem:

@@ -100,7 +100,8 @@ class History:
 async def read_values(ledger: Ledger, scan_id: str, with_settings: bool = True) -> dict[str, bytes]:
     """All that `build_scan` needs."""
     keys = ScanKeys(scan_id)
-    described = [keys.origin, keys.search, keys.checks, keys.course, keys.manifest, *[keys.settings] * with_settings]
+    described = [keys.origin, keys.search, keys.checks, keys.course, keys.acquisition, keys.manifest]
+    described += [keys.settings] * with_settings
     records = map(ledger.read_prefix, RecordSet(scan_id).parts)
     parts = await asyncio.gather(read_keys(ledger, described), *records)
     return {key: value for part in parts for key, value in part.items()}

@@ -22,7 +22,7 @@ from slicefarm.coordinator.core.scan_values import UNLOADABLE, build_scan
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.writes import Write, take_batch
-from slicefarm.coordinator.history import History, read_gaps, read_values
+from slicefarm.coordinator.history import History, read_gaps, read_keys, read_values
 from slicefarm.coordinator.leadership import DeposedError, Fence
 from slicefarm.coordinator.manifests import ManifestWriter
 from slicefarm.coordinator.packing import Packer
@@ -34,7 +34,7 @@ from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.events import EVENTS_PREFIX
 from slicefarm.model.record_set import RecordSet
-from slicefarm.model.records import STALLED_PREFIX
+from slicefarm.model.records import STALLED_PREFIX, ScanKeys
 from slicefarm.model.segments import is_inner
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import wait_until_set
@@ -287,6 +287,9 @@ class Term:
                     if scan.header.ended != had_ended:
                         continue
                     await self.series.look_for_projections(scan)
+                if scan.header.binds and not scan.acquisition and (blocks or scan.saved_frames):
+                    for name in (await read_keys(self.ledger, [ScanKeys(scan.id).acquisition])).values():
+                        self.farm.frames.bound(scan, name.decode())
             finally:
                 self._looking.pop(scan).set()
             self.read_clock()

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
-from slicefarm.detector.joining import declarations, saved_frames, until_quiet, with_recipe_of
+from slicefarm.detector.joining import acquisition_of, declarations, saved_frames, take_over, with_recipe_of
 from slicefarm.detector.schedule import Frame, frames_of
 from slicefarm.detector.stream import frames_held
 from slicefarm.detector.submission import send_rounds, vet_frames, when_there_is_room
@@ -130,6 +130,7 @@ class Follower:
         self._reader, self._record, self._is_watched = ThreadPoolExecutor(1), record, is_watched
         self._sent = self._frames = 0
         self._found_last: Frame | None = None
+        self._acquisition: str | None = None
         self._held, self._put_s = list[tuple[Frame, Pixels]](), time.monotonic()
 
     async def run(self) -> ScanSettings:
@@ -143,6 +144,7 @@ class Follower:
     async def send_finished(self, guard: Guard, on_new: Callable[[], Awaitable[object]] | None = None) -> ScanSettings:
         """It carries on with a scan that was begun while the file was being written."""
         await self.vet(source := guard.source)
+        self._acquisition = acquisition_of(await asyncio.to_thread(guard.read, "projections", 0))
         settings, is_new = await self._open(replace(source.settings, deadline_s=MAX_DEADLINE_S), source.jitters)
         if is_new and on_new:
             await on_new()
@@ -180,7 +182,7 @@ class Follower:
         settings = await self._reuse.settings(self._client, own)
         self._frames = settings.frames - sum(map(settings.count, self._reuse.lenders))
         try:
-            return settings, await self._client.open(self._scan, settings)
+            return settings, await self._client.open(self._scan, settings, self._acquisition)
         except Problem as problem:
             if problem.code == "conflict" and (begun := await self._join(settings, jitters)):
                 return begun, False
@@ -188,14 +190,14 @@ class Follower:
                 raise
             log.warning("%s The frames are safe in their files, so the scan goes without a deadline.", problem)
         settings = replace(settings, deadline_s=MAX_DEADLINE_S)
-        return settings, await when_there_is_room(lambda: self._client.open(self._scan, settings))
+        return settings, await when_there_is_room(lambda: self._client.open(self._scan, settings, self._acquisition))
 
     async def _join(self, own: ScanSettings, jitters: Mapping[str, float]) -> ScanSettings | None:
         recipe, choices = await self._client.recipe(self._scan), self._growing.choices
         own = with_recipe_of(recipe, own, choices) if self._is_watched else own
         for settings in declarations(recipe.settings, own, choices, jitters):
             try:
-                await self._client.open(self._scan, settings)
+                await self._client.open(self._scan, settings, self._acquisition)
                 return settings
             except Problem as problem:
                 if problem.code != "conflict":
@@ -206,6 +208,8 @@ class Follower:
         """As for a finished file, the saved frames are compared first, and the last waits for all others."""
         settings, is_new = await self._open(planned.settings, planned.jitters)
         await self._record(False)
+        await self._send(planned, [("projections", 0)], holds_last=True)  # That only waits for it.
+        await self._client.open(self._scan, settings, acquisition_of(self._held.pop()[1]))
         declared = replace(planned.settings, metadata=settings.metadata)
         if settings.metadata and planned.settings.metadata:  # The finished files are read with today's flags.
             said = {key: value for key, value in settings.metadata.items() if key in planned.settings.metadata}
@@ -213,9 +217,9 @@ class Follower:
         own = [frame for frame in frames_of(settings) if frame[0] not in self._reuse.lenders]
         saved = set[Frame]()
         if not is_new:
-            await until_quiet(self._client, self._scan)
             saved.update(await saved_frames(self._client, self._scan, settings))
             await self._send(planned, [frame for frame in own if frame in saved], holds_last=False)
+            await take_over(self._client, self._scan, settings, saved)
         await self._reuse.send_frames(self._client, self._scan, settings)
         async with together() as tasks:
             is_judged, self._put_s = asyncio.Event(), time.monotonic()

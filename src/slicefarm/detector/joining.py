@@ -1,9 +1,8 @@
-"""What a scan holds already, for a sender that did not create it."""
+"""How a sender names its acquisition, and what a scan holds already if that sender did not create it."""
 
 import asyncio
 import contextlib
-import logging
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Literal
 
 from msgspec import UNSET
@@ -18,11 +17,10 @@ from slicefarm.model.processing import SETTINGS, given
 from slicefarm.model.recipe import Recipe, lent_note
 from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.sources.files.choices import Choices
+from slicefarm.sources.files.comparison import digest_of_pixels
 from slicefarm.sources.files.plans import NO_MATTER, unlike
+from slicefarm.sources.source import Pixels
 
-log = logging.getLogger(__name__)
-
-_QUIET_S = 2.5  # A status may trail acknowledgements by 2 s.
 _ASKED_AT_ONCE = 64
 
 
@@ -61,14 +59,18 @@ def declarations(
             yield replace(each, notes=notes, blank_projections=UNSET, **skips)
 
 
-async def until_quiet(client: AsyncClient, scan: str) -> None:
-    """Returns once nobody seems to be adding frames."""
-    seen: list[int] = []
-    while (status := await client.status(scan)).state == "acquiring" and status.saved_frames not in seen:
-        seen.append(status.saved_frames)
-        if len(seen) == 2:
-            log.warning("Another sender is adding frames to %s. Waiting until it has finished.", scan)
-        await asyncio.sleep(_QUIET_S)
+def acquisition_of(first_projection: Pixels) -> str:
+    """Flats and darks would not do, since different acquisitions often share them."""
+    return digest_of_pixels(first_projection)
+
+
+async def take_over(client: AsyncClient, scan: str, settings: ScanSettings, compared: Iterable[Frame]) -> None:
+    """Carries on under the name that another program gave to this acquisition.
+
+    The stores have found the `compared` frames, which are all that the scan has, to be this sender's own.
+    """
+    if any(kind == "projections" for kind, _ in compared) and (bound := (await client.status(scan)).acquisition):
+        await client.open(scan, settings, bound)
 
 
 async def saved_frames(client: AsyncClient, scan: str, settings: ScanSettings) -> list[Frame]:

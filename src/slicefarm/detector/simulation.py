@@ -15,16 +15,16 @@ from slicefarm.client import AsyncClient
 from slicefarm.client.access import load_access
 from slicefarm.client.asynchronous import PATIENCE_S, scan_path
 from slicefarm.detector.children import run_in_children
-from slicefarm.detector.joining import saved_frames
+from slicefarm.detector.joining import acquisition_of
 from slicefarm.detector.prepared import PreparedFrames
 from slicefarm.detector.report import Delivery
-from slicefarm.detector.schedule import Exposure, Frame, Share, schedule
+from slicefarm.detector.schedule import Exposure, Share, schedule
 from slicefarm.detector.start import OPENING_LEAD_S, CommonStart
 from slicefarm.detector.stream import FrameReader, stream
-from slicefarm.model.scan import FrameKind, ScanSettings
+from slicefarm.model.scan import ScanSettings
 from slicefarm.net.event_loop import run_loop
 from slicefarm.net.memory_limit import free_bytes
-from slicefarm.sources.source import Pixels, read_frame
+from slicefarm.sources.source import read_frame
 from slicefarm.sources.synthetic import SyntheticScan
 
 log = logging.getLogger(__name__)
@@ -68,23 +68,11 @@ async def open_and_stream(
     exposures: Sequence[Exposure],
     read: FrameReader,
     start_at: float,
-    read_any: FrameReader | None = None,
+    acquisition: str,
 ) -> list[Delivery]:
-    """A detector cannot wait out a refusal, so a 429 ends it.
-
-    `read_any` also gives other senders' frames. With it, a scan that holds another seed's is refused before any is
-    added. Seeds differ in every frame, so one is enough to tell. Every sender begins with the same frame, so of
-    two seeds that race, one loses there.
-    """
+    """A detector cannot wait out a refusal, so a 429 ends it."""
     await asyncio.sleep(start_at - OPENING_LEAD_S - time.time())
-    if not await client.open(scan, settings, is_share=True) and read_any:
-        for kind, index in (await saved_frames(client, scan, settings))[-1:]:
-            await client.put_frame(scan, kind, index, read_any(kind, index))
-    if read_any:
-        first: Frame = ("darks" if settings.darks else "projections", 0)  # Whenever its flats come.
-        pixels = read_any(*first)
-        await asyncio.sleep(start_at - time.time())
-        await client.put_frame(scan, *first, pixels)
+    await client.open(scan, settings, acquisition)
     return await stream(client, scan, settings, exposures, read, start_at)
 
 
@@ -92,21 +80,17 @@ def _send_share(
     simulation: Simulation, cores: int, agree_start: Callable[[], float], exposures: list[Exposure]
 ) -> tuple[float, list[Delivery]]:
     """With no `cores` for preparing, frames are made as they are needed."""
-    read: FrameReader
+    read: FrameReader = functools.partial(read_frame, SyntheticScan(simulation.settings, simulation.seed))
+    acquisition = acquisition_of(read("projections", 0))
     if cores:
         frames = PreparedFrames(simulation.settings, exposures)
         frames.fill(simulation.seed, cores)
         read = frames.read
-    else:
-        read = functools.partial(read_frame, SyntheticScan(simulation.settings, simulation.seed))
     declared = replace(simulation.settings, center=None) if simulation.hides_center else simulation.settings
     start_at = agree_start()
 
-    def read_any(kind: FrameKind, index: int) -> Pixels:
-        return read_frame(SyntheticScan(simulation.settings, simulation.seed), kind, index)
-
     async def send() -> list[Delivery]:
         async with AsyncClient.from_file(simulation.cluster, simulation.patience_s) as client:
-            return await open_and_stream(client, simulation.scan, declared, exposures, read, start_at, read_any)
+            return await open_and_stream(client, simulation.scan, declared, exposures, read, start_at, acquisition)
 
     return start_at, run_loop(send())

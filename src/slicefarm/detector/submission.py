@@ -1,13 +1,13 @@
 """Sending a file. It has no clock, so it can wait for room, and goes as fast as the cluster takes it.
 
-The first pixels in a slot stay for good, and only a store can say whether they are a file's own: it refuses others.
+Its acquisition is named after its first projection, so another file's frames are refused. But a file may have been
+mended since it was begun, and only a store can say whether a slot's pixels are the file's own: it refuses others.
 So a file goes in *rounds*, each acknowledged whole before the next begins:
 
-1. The frames that are saved already. Another file is refused here, having added nothing.
-2. The first missing projection, flat and dark, one by one. Of two files that race, one loses here.
+1. The frames that are saved already. A file that differs is refused here, having added nothing.
+2. The first missing projection, flat and dark, one by one. Of two versions that race, one loses here.
 3. All the rest but one.
-4. The last, if the file is still as it was. Every other frame is known to be its own by now, so a scan never completes
-   as a mixture.
+4. The last, if the file is still as it was. Every other frame is known to be its own by now.
 """
 
 import asyncio
@@ -24,9 +24,9 @@ from msgspec import UNSET
 
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
-from slicefarm.detector.joining import saved_frames, until_quiet
+from slicefarm.detector.joining import acquisition_of, saved_frames, take_over
 from slicefarm.detector.schedule import Exposure, Frame, frames_of
-from slicefarm.detector.stream import stream
+from slicefarm.detector.stream import FrameReader, stream
 from slicefarm.engine.check import check_scan, refuse_mixed_up_frames, refuse_wrong_angles, report_of
 from slicefarm.model.errors import Problem
 from slicefarm.model.metadata import joined
@@ -92,13 +92,14 @@ async def send_file(
 ) -> None:
     """Returns once every frame is saved. Running it again carries on with the same scan. Files need their `guard`."""
     settings = await _own_settings(client, source, reuse)
+    acquisition = acquisition_of(await asyncio.to_thread(_reader(source, guard), "projections", 0))
     try:
-        is_new = await when_there_is_room(lambda: client.open(scan, settings))
+        is_new = await when_there_is_room(lambda: client.open(scan, settings, acquisition))
     except Problem as problem:
         if problem.code != "conflict":
             raise
         settings = await declared_settings(client, scan, source, reuse)
-        is_new = await when_there_is_room(lambda: client.open(scan, settings))
+        is_new = await when_there_is_room(lambda: client.open(scan, settings, acquisition))
     await send_rounds(client, scan, source, settings, is_new, on_acknowledged, readers, reuse, guard)
 
 
@@ -114,11 +115,7 @@ async def send_rounds(
     guard: Guard | None,
 ) -> None:
     """To a scan that is open with these settings."""
-    saved: list[Frame] = []
-    if not is_new:
-        await until_quiet(client, scan)
-        saved = await saved_frames(client, scan, settings)
-    read = guard.read if guard else functools.partial(read_frame, source)
+    saved, read = [] if is_new else await saved_frames(client, scan, settings), _reader(source, guard)
     measured_deg = source.measured_deg if isinstance(source, FileScan) else ()
     for frames in (rounds := _rounds(frames_of(settings), saved)):
         if guard and frames is rounds[-1]:
@@ -128,6 +125,12 @@ async def send_rounds(
         await reuse.send_frames(client, scan, settings, only=set(frames))
         own = [Exposure(kind, index, due_s=0.0) for kind, index in frames if kind not in reuse.lenders]
         await stream(client, scan, settings, own, read, time.time(), on_acknowledged, readers, measured_deg)
+        if frames is saved:
+            await take_over(client, scan, settings, saved)
+
+
+def _reader(source: Source, guard: Guard | None) -> FrameReader:
+    return guard.read if guard else functools.partial(read_frame, source)
 
 
 async def declared_settings(client: AsyncClient, scan: str, source: Source, reuse: Reuse) -> ScanSettings:

@@ -29,8 +29,8 @@ from slicefarm.model.api import ScanStatus
 from slicefarm.model.blanks import SKIPPED_KINDS
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.incomplete import with_references_as
-from slicefarm.model.joining import MAY_BE_MIXED, MIXED
 from slicefarm.model.metadata import FIRST_ROW, joined
+from slicefarm.model.old_formats import MAY_BE_MIXED, MIXED
 from slicefarm.model.scan import FRAME_KINDS, MAX_NOTES, FrameKind, ScanSettings, series_name, volume_name
 from slicefarm.model.series import counted_within
 from slicefarm.net.tasks import all_of

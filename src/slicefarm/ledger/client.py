@@ -150,13 +150,14 @@ class Ledger:
         expect: Mapping[str, bytes | None],
         at: Mapping[str, float] = {},
         may_wait_s: float = 0,
+        claim: Mapping[str, bytes] = {},
     ) -> dict[str, Entries] | None:
-        """Adds entries to blocks, and returns those that it found in their place. None if an expectation is false.
+        """Adds entries to blocks, and returns those that it found in their place. None if `expect` or `claim` fails.
 
         A retry may find the first attempt's own entries, and an attempt that was given up may still land.
         Here `may_wait_s` counts towards the pause in which the ledger gathers the next additions.
         """
-        applied = await self._apply(Txn(expect=dict(expect), add=entries, at=dict(at)), may_wait_s)
+        applied = await self._apply(Txn(expect=dict(expect), add=entries, claim=dict(claim), at=dict(at)), may_wait_s)
         if applied.rival is not None and applied.rival < len(self._urls) and time.monotonic() > self._stays_until:
             self._member, self._stays_until = self._urls[applied.rival], time.monotonic() + _FOLLOW_EVERY_S
         self.gathers_s = applied.gathers_s

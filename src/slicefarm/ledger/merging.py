@@ -3,6 +3,7 @@
 Consecutive frames reach different stores, which would keep failing each other's compare-and-set of the block that those
 share. So the member that they call gathers their additions, and makes one for all. It remembers the blocks that it
 wrote last, and so seldom has to read. That memory is only a guess, which the back end checks like any expectation.
+Claims are treated alike, so that binding a scan to its acquisition costs no call of its own.
 
 One caller's request *carries* that transaction. Each other caller gets an empty one beside it, so that the ledger
 checks its mark and gives it a stamp, just as if it had written by itself. While additions are being gathered, other
@@ -106,7 +107,8 @@ class Merger:
                 replies[carrier] = carried
             elif carried.succeeded:
                 self._token, self._had_to_read = carried.token, attempt > 0
-                self._blocks.update(txn.put)
+                claimed = {key: txn.expect[key] for request in left.values() for key in request.txn.claim}
+                self._blocks.update(claimed | txn.put)
                 for place, reply in zip(left, [carried, *stamped], strict=True):
                     if isinstance(reply, Applied) and reply.stamp < carried.stamp:
                         reply = await self._stamp(left[place])
@@ -124,12 +126,16 @@ class Merger:
     def _merged(self, requests: Mapping[int, Request], seen: _Known) -> tuple[Txn, dict[int, dict[str, Entries]]]:
         """One transaction for all, and what was taken already of each request that succeeds if that does."""
         expect, blocks, taken = _Known(), dict[str, Entries](), dict[int, dict[str, Entries]]()
-        changed = dict[str, Moment]()
+        changed, claimed = dict[str, Moment](), dict[str, bytes]()
         for place, request in requests.items():
             for key, value in request.txn.expect.items():
                 expect.setdefault(key, seen.get(key, value))
-            if request.txn.expect.items() <= expect.items():
+            for key in (claim := request.txn.claim):
+                expect.setdefault(key, seen.get(key, self._blocks.get(key)))
+            may_claim = all(claimed.get(key, expect[key]) in (None, value) for key, value in claim.items())
+            if may_claim and request.txn.expect.items() <= expect.items():
                 taken[place] = {}
+                claimed |= {key: value for key, value in claim.items() if expect[key] is None}
                 for key, more in request.txn.add.items():
                     if key not in blocks:
                         blocks[key] = Block.decode(expect.setdefault(key, self._blocks.get(key))).entries
@@ -138,7 +144,7 @@ class Merger:
                     if len(there) < len(more):
                         changed[key] = request.txn.at
         put = {key: Block(blocks[key], self._place, at).encode() for key, at in changed.items()}
-        return Txn(expect=expect, put=put), taken
+        return Txn(expect=expect, put=put | claimed), taken
 
     def _earlier_rival(self, found: _Known) -> int | None:
         """A member before this one that has added to a block since this one saw it, and so is serving."""

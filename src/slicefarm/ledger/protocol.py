@@ -46,24 +46,27 @@ class Txn(msgspec.Struct, frozen=True, kw_only=True):
     read: list[str] = []
     page: Page | None = None
     add: dict[str, Entries] = {}
-    """Entries for the blocks under these keys. Only `expect` can go with this. See `merging`."""
+    """Entries for the blocks under these keys. Only `expect` and `claim` can go with this. See `merging`."""
+    claim: dict[str, bytes] = {}
+    """Each of these keys must be absent or have that value, and gets it together with the entries."""
     at: Moment = {}
     """Each block that gets an entry keeps this, as its `added_at`. If it adds none, the answer has `at` too."""
 
     def key_count(self) -> int:
         listed = len(self.expect) + len(self.put) + len(self.delete_prefixes) + len(self.read) + len(self.add)
-        return listed + (self.page.limit if self.page else 0)
+        return listed + len(self.claim) + (self.page.limit if self.page else 0)
 
     def checked_size(self) -> int:
         """The bytes in all keys and values. Raises if a back end could not take this transaction."""
-        keys = [*self.expect, *self.put, *self.delete_prefixes, *self.read, *self.add]
-        values = [*self.expect.values(), *self.put.values()]
+        keys = [*self.expect, *self.put, *self.delete_prefixes, *self.read, *self.add, *self.claim]
+        values = [*self.expect.values(), *self.put.values(), *self.claim.values()]
         try:
             size = sum(len(key.encode()) for key in keys) + sum(len(value or b"") for value in values)
         except UnicodeError as error:
             raise invalid(f"A ledger key must be valid Unicode: {error}.") from error
         size += sum(sum(map(len, entries.values())) for entries in self.add.values())
-        if self.add and not len(self.add) + len(self.expect) == self.key_count() <= MAX_ADDING_KEYS:
+        adding = len(self.add) + len(self.expect) + len(self.claim) if self.add else 0
+        if (self.add or self.claim) and not adding == self.key_count() <= MAX_ADDING_KEYS:
             raise invalid(
                 f"A transaction that adds to blocks does nothing else, and has {MAX_ADDING_KEYS} keys at most."
             )

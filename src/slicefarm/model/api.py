@@ -31,6 +31,8 @@ class Accepted(msgspec.Struct, frozen=True, omit_defaults=True):
     """Admission's forecast, in a dry run for a scan that does not exist yet."""
     preferred: int | None = None
     """So many of the first URLs are enough for its rate. The others stand in when those fail."""
+    acquisition: str | None = None
+    """The one that the URLs name. None in a dry run, and for a scan that takes any sender's frames."""
 
 
 class Finish(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -100,6 +102,8 @@ class ScanStatus(msgspec.Struct, frozen=True):
     """How many a series has, once it is finished."""
     volume: int | None = None
     """Its number, in the status of one volume of a series."""
+    acquisition: str | None = None
+    """The one that its first frame has bound it to. A sender that resumes the scan must name it."""
 
 
 class Refusal(msgspec.Struct, frozen=True):

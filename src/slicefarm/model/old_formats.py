@@ -34,6 +34,14 @@ _RELEASES = {
     "fourier-7": "0.8.0",
 }
 
+MIXED = (
+    "It may hold two acquisitions: after a sender had joined it, other pixels came for its earlier projections. "
+    "Send each acquisition under a name of its own. If the saved frames are all of one, re-run it."
+)
+"""Why a scan fails if its header `is_mixed`."""
+MAY_BE_MIXED = "Its frames may be of two acquisitions, since a sender with other pixels joined the original scan."
+"""The note of whatever is made from the frames of such a scan."""
+
 
 class _Flags(msgspec.Struct):
     recipe_format: int | None = None

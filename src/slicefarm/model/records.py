@@ -20,7 +20,7 @@ data/ID/origin                for a re-run, the `Origin` of its frames
 data/ID/search                the `CenterSearch`, written once, if it was declared without a centre
 data/ID/checks                the latest `RowCheck` of each row that is checked
 data/ID/open                  exists for as long as frames may be saved
-data/ID/refused/              the latest few `Conflict`s, which stores write while it is open
+data/ID/acquisition           the name that its first frame has bound it to
 data/ID/course                for a series, its `Course`; for one of its segments, the numbers that it covers
 data/ID/whole/SEGMENT         exists once a series has all the projections of that segment
 data/ID/records/              its `RecordSet`, which says that a frame is saved or that a slice is published
@@ -145,7 +145,9 @@ class Header(msgspec.Struct, frozen=True):
     awaits_place: bool = False
     """It has resumed while its group or the cluster ran all the scans that it may. Its computing is put off."""
     joined: tuple[int, bool] | None = None
-    """How many projections it had when a sender last joined it, and whether that one seems to have other pixels."""
+    """Up to release 0.10.0: its projections when a sender last joined it, and whether that one had other pixels."""
+    binds: bool = False
+    """It takes the frames of only one acquisition. Scans from before cluster version 8 take any."""
     gaps: bytes | None = None
     """Its missing frames, by `pack_gaps`, once it is compacted. So its status needs no manifest."""
 
@@ -158,6 +160,11 @@ class Header(msgspec.Struct, frozen=True):
         if least_s and least_s > deadline_s:
             return True
         return False if self.tail_s is not None and self.tail_s <= deadline_s else None
+
+    @property
+    def is_mixed(self) -> bool:
+        """A leader up to release 0.10.0 found signs of two acquisitions in it."""
+        return bool(self.joined and self.joined[1])
 
     @property
     def is_patient(self) -> bool:
@@ -224,7 +231,7 @@ class ScanKeys:
         self.checks = self.everything + "checks"
         self.course = self.everything + "course"
         self.open = self.everything + "open"
-        self.refused = self.everything + "refused/"
+        self.acquisition = self.everything + "acquisition"
         self.manifest = self.everything + "manifest"
         self.spare = f"spares/{scan_id}/"
         """It outlasts `everything`."""

@@ -49,7 +49,7 @@ BLOCK_ROWS = 8
 
 
 class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid_unknown_fields=True, dict=True):
-    """What a detector declares before it sends frames: the body of `PUT /v1/scans/{group}/{name}`.
+    """What a detector declares before it sends frames.
 
     The fields here say what was acquired. `Processing` has the recipe, and `OutputGeometry` what comes of the two.
     """

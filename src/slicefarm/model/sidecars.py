@@ -3,6 +3,7 @@
 declaration.N   the scan's `Declaration`. The one with the highest number holds
 angles.N        the records of frames with measured angles, which are saved with those frames
 winners.N       the records of frames that have met a rival, or may have no receipt or no angle on the stores
+offers.N        frames of an acquisition that their store did not yet know to be the scan's: see `Offer`
 listed.N        publications that readers have been told of
 archiving.N     says that the scan is to be archived. It alone stays beside a manifest
 
@@ -19,7 +20,7 @@ from slicefarm.model.records import Header, Record
 from slicefarm.model.report import RowCheck
 from slicefarm.model.scan import ScanSettings
 
-SidecarKind = Literal["declaration", "angles", "winners", "listed", "archiving"]
+SidecarKind = Literal["declaration", "angles", "winners", "offers", "listed", "archiving"]
 SIDECAR_KINDS: tuple[SidecarKind, ...] = get_args(SidecarKind)
 RECEIPT_BYTES = 8
 
@@ -34,23 +35,42 @@ class Declaration(msgspec.Struct, frozen=True):
     checks: list[RowCheck] = []
     """Of a series' volume 0, once that would not be computed again."""
     is_mixed: bool = False
-    """It may hold two acquisitions."""
+    """As in its header."""
+    acquisition: str | None = None
+    """Only the leader adds it, since a store writes its declaration before the scan is bound."""
 
     @classmethod
     def of(cls, name: str, header: Header, settings: ScanSettings) -> "Declaration":
         """Without what changes while the scan runs, so that all stores write the same blob."""
-        lasting = {field: getattr(header, field) for field in ("accepted_at", "is_series", "recipe_format", "rerun_of")}
+        fields = "accepted_at", "is_series", "recipe_format", "rerun_of", "binds"
+        lasting = {field: getattr(header, field) for field in fields}
         return cls(name, Header(header.id, "stalled", 0, header.engine, **lasting), settings)
 
     @property
     def gist(self) -> tuple[object, ...]:
         """What can differ between those of one scan."""
-        return self.name, self.search and self.search.center, self.end, bool(self.checks), self.is_mixed
+        return (
+            self.name,
+            self.search and self.search.center,
+            self.end,
+            bool(self.checks),
+            self.is_mixed,
+            self.acquisition,
+        )
 
     @property
     def least_number(self) -> int:
         is_renamed = self.name.endswith(self.header.id)
-        return (self.search is not None) + (self.end is not None) + bool(self.checks) + is_renamed + self.is_mixed
+        return sum(
+            map(bool, (self.search, self.end is not None, self.checks, is_renamed, self.is_mixed, self.acquisition))
+        )
+
+
+class Offer(msgspec.Struct, frozen=True):
+    """It is saved before its frames, so that a rebuild can leave them out if another acquisition has bound the scan."""
+
+    acquisition: str
+    frames: dict[str, Record]
 
 
 class ListedVolume(msgspec.Struct, frozen=True):
@@ -81,3 +101,8 @@ def is_sidecar(blob_or_slot: str) -> bool:
 def receipt_of(folder: str, slot: str, digest: str, angle_deg: float | None) -> bytes:
     """What a store keeps of each frame that it has seen recorded, for rivals that it does not know of."""
     return xxhash.xxh3_64_digest(f"{folder} {slot} {digest} {angle_deg}".encode())
+
+
+def binding_receipt(scan_id: str, acquisition: str) -> bytes:
+    """A store saves it once an `Offer` has shown it the scan's acquisition."""
+    return receipt_of(scan_id, "acquisition", acquisition, None)

@@ -12,6 +12,7 @@ version by *finalising* the upgrade. Versions are numbered like the formats of f
 7   A series may have `earlier_projections`, `absent_projections` and incomplete re-runs. The engine is `fourier-9`.
     This is release 0.10.0.
 8   The engine is `fourier-10`. All nodes save the same sidecars, and stores keep each other's receipts.
+    A new scan is bound to one acquisition.
 """
 
 from typing import NamedTuple
@@ -36,6 +37,7 @@ PARTS_OF_SERIES = 7
 EDITIONS_OF_LINKS = 7
 SECOND_RECEIPTS = 8
 SIDECARS = 8
+ACQUISITIONS = 8
 
 
 class NodeVersion(msgspec.Struct, frozen=True):

@@ -21,6 +21,7 @@ from aiohttp.typedefs import Handler
 from multidict import CIMultiDict, CIMultiDictProxy
 from yarl import URL
 
+from slicefarm.model.acquisitions import PREFIX
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.browsers import allow_origin, preflight_answer
 from slicefarm.net.connections import (
@@ -388,6 +389,8 @@ class Front:
                 raise invalid(f"This is no URL: {error}.") from error
             request.path, path = url.path, url.path_safe
         request.match_info = match = _Match()
+        if named := PREFIX.match(path):  # An ingest URL stands for its store, and so it may begin any path.
+            match["acquisition"], path, request.path = named[1], path[named.end() :], request.path[named.end() :]
         allowed = []
         for pattern, found, each in self._routes.get(path[1:].partition("/")[0], ()):
             if parts := pattern.fullmatch(path):

@@ -96,7 +96,6 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
             writer = CopyWriter(node, disk, stores, Drains(ledger.transact, config.membership.change), write_pool)
             receipts = Receipts(node, writer, stores, committer.commit)
             intake = Intake(config, node, stores, ledger, writer, receipts.commit, Meter(free), cores_of(node))
-            intake.ingest.conflicts.outbox = outbox
             parts = PartService(node.name, disk, writer, intake.receiver, stores)
             deletions = Deletions(ledger, intake.ingest.name_of)
             readers = ReaderService(

@@ -1,20 +1,16 @@
 """What the leading coordinator answers to stores and workers."""
 
-import contextlib
 import itertools
 from collections.abc import Awaitable, Callable
 from typing import Any
-
-import msgspec
 
 from slicefarm.coordinator.api.looking import locate
 from slicefarm.coordinator.term import Term
 from slicefarm.model.looking import Locate
 from slicefarm.model.messages.probes import Probed
-from slicefarm.model.messages.stores import Conflict, StoreOrders, StoreReport
+from slicefarm.model.messages.stores import StoreOrders, StoreReport
 from slicefarm.model.messages.work import Preview, Result, Searched
 from slicefarm.model.messages.workers import WorkerReport
-from slicefarm.model.records import ScanKeys
 from slicefarm.model.report import RowCheck
 from slicefarm.model.segments import outer_id
 
@@ -52,23 +48,13 @@ async def hear_results(term: Term, results: list[Result]) -> list[int]:
         if scan := farm.catalog.computed(batch[0].scan_id):
             if not scan.header.ended:
                 await term.look_for_frames(scan)  # The worker may have heard of frames from an earlier leader.
-            if farm.joins.is_last_look_due(scan):
-                await look_for_conflicts(term, scan.queued.id)
-            if farm.joins.holds_back(scan) or farm.publishing.must_put_off(scan, *batch):
+            if farm.publishing.must_put_off(scan, *batch):
                 put_off += places
                 continue
             with farm.containing(scan):
                 farm.publishing.result_stored(scan, *batch)
     await term.settle()
     return put_off
-
-
-async def look_for_conflicts(term: Term, scan_id: str) -> None:
-    found = await term.ledger.read_prefix(ScanKeys(scan_id).refused)
-    term.read_clock()
-    for value in found.values():
-        with contextlib.suppress(ValueError, IndexError):  # A store wrote it.
-            term.farm.joins.frame_refused(msgspec.msgpack.decode(value, type=Conflict))
 
 
 async def hear_search(term: Term, searched: Searched) -> None:

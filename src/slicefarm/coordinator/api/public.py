@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from slicefarm.blobs.sidecars import pack_sidecar
 from slicefarm.coordinator.api.events import get_events
-from slicefarm.coordinator.api.internal import look_for_conflicts
 from slicefarm.coordinator.api.listing import list_scans
 from slicefarm.coordinator.api.looking import outlast_viewers
 from slicefarm.coordinator.api.members import get_members, join, leave
@@ -33,17 +32,18 @@ from slicefarm.coordinator.upkeep.archive_claim import begin_archive
 from slicefarm.coordinator.upkeep.eraser import bury, confirm_deletions
 from slicefarm.coordinator.upkeep.publications import make_lasting
 from slicefarm.coordinator.upkeep.rebuilder import catch_up, rebuild
+from slicefarm.model.acquisitions import Opening, prefix_of
 from slicefarm.model.api import Publications, ScanStatus
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.health import Retirement
-from slicefarm.model.joining import MIXES_HEADER
 from slicefarm.model.old_formats import (
     has_stale_summary,
 )
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import ScanSettings, scan_name
 from slicefarm.model.summaries import is_shortened, unpack_gaps
-from slicefarm.model.versions import PARTS_OF_SERIES
+from slicefarm.model.versions import ACQUISITIONS, PARTS_OF_SERIES
+from slicefarm.net.calls import handshake_of
 from slicefarm.net.server import GROUP, SCAN_PATH, json_response, parse, read_json, requested_scan
 
 _PUBLICATIONS_A_PAGE = 2048
@@ -74,24 +74,28 @@ def _listing_refusals(handler: TermHandler) -> TermHandler:
 
 @_listing_refusals
 async def put_scan(term: Term, request: web.Request) -> web.Response:
-    farm, name, settings = term.farm, requested_scan(request), await read_json(request, ScanSettings)
+    farm, name, opening = term.farm, requested_scan(request), await read_json(request, Opening)
+    settings = opening.settings
     if settings.earlier_projections or settings.absent_projections:
         require_version(term, PARTS_OF_SERIES, "A series with earlier_projections or absent_projections")
     dry_run, tail_s, new = _is_dry_run(request), None, not await term.entry(name)
     if new and dry_run:
         tail_s = farm.accepting.dry_run_requested(name, settings)
     elif new:
-        farm.accepting.scan_requested(name, settings, secrets.token_hex(8), time.time())
-    elif (scan := await term.scan(name)).origin or not _is_a_repeat(scan.declared, settings):
+        binds = handshake_of(term.stores.session).version >= ACQUISITIONS
+        farm.accepting.scan_requested(name, settings, secrets.token_hex(8), time.time(), binds)
+    elif (scan := await term.scan_or_series(name)).origin or not _is_a_repeat(scan.declared, settings):
         raise _name_taken(name)
-    elif not dry_run:  # A sender that joins must learn how many frames there are.
+    elif not dry_run:  # A sender that resumes asks for the status next.
         await term.look_for_frames(scan)
-        if scan.header.joined:  # The last sender is judged first.
-            await look_for_conflicts(term, scan.id)
-        term.read_clock()
-        farm.joins.sender_joined(scan, is_share=request.headers.get(MIXES_HEADER) == "0")
+        if scan.header.binds and not scan.acquisition:  # A restored ledger must not let another bind it.
+            await catch_up(term, scan)
     entry = farm.catalog.entry(name)
     accepted = farm.placing.ingest(farm.catalog.in_memory(entry.header.id) if entry else None)
+    if entry and entry.header.binds and not dry_run:
+        acquisition = opening.acquisition or secrets.token_hex(16)
+        urls = [url + prefix_of(acquisition) for url in accepted.ingest]
+        accepted = replace(accepted, ingest=urls, acquisition=acquisition)
     return json_response(replace(accepted, expected_tail_s=tail_s), 201 if new else 200)
 
 

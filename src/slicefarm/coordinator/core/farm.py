@@ -24,7 +24,6 @@ from slicefarm.coordinator.core.health.headway import Headway
 from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.health.roll import RollCall
 from slicefarm.coordinator.core.health.slowness import Slowness
-from slicefarm.coordinator.core.joins import Joins
 from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.leases.orders import orders_for
 from slicefarm.coordinator.core.leases.staffing import Staffing
@@ -142,7 +141,6 @@ class Farm:
             clock,
         )
         self.frames = Frames(self.segments, self.volumes, catalog, fleet, leasing, audits, self.clocks, clock)
-        self.joins = Joins(catalog, fleet, audits, self.clocks, clock)
         self.publishing = Publishing(
             catalog,
             fleet,
@@ -185,7 +183,6 @@ class Farm:
         self.slowness.time_passed(elapsed_s, self.roll_call)
         self.probes.time_passed()
         self.tails.time_passed()
-        self.joins.time_passed()
         self.previewing.time_passed(elapsed_s)
         for scan in self.catalog.active():
             with self.containing(scan):
@@ -290,8 +287,6 @@ class Farm:
             self.clocks.heard(report.sent_at, self.unix_s)
         for saved in report.saved:
             self.frames.reported(saved)
-        for conflict in report.conflicts:
-            self.joins.frame_refused(conflict)
 
     def worker_reported(self, report: WorkerReport) -> Worker:
         self.logbook.worker_reported(report.name)

@@ -69,6 +69,13 @@ class Frames:
                 self._leasing.wake_holders(scan)
             self._leasing.grant_search(scan)
 
+    def bound(self, scan: Stored, acquisition: str | None) -> None:
+        """The ledger has that for it."""
+        if acquisition and not scan.acquisition:
+            scan.acquisition = acquisition
+            if isinstance(scan, Series):  # Its declaration must have that before its segments lose their sidecars.
+                self._audits.add(scan.id)
+
     def looked_for(self, scan: Stored, found: Mapping[str, Record], took_s: float, at: Iterable[Moment] = ()) -> None:
         """The ledger had no others when that look began. `at` is when the blocks that it read were last added to."""
         scan.last_frame.not_before(*at)
@@ -89,6 +96,8 @@ class Frames:
         return {outer_id(saved.scan_id) for saved in self._before_loading if saved.at}
 
     def reported(self, saved: SavedFrames) -> None:
+        if owner := self._catalog.in_memory(outer_id(saved.scan_id)):
+            self.bound(owner, saved.acquisition)
         if not (scan := self._in_memory(saved.scan_id)):
             self._before_loading.append(saved)
         elif saved.at:

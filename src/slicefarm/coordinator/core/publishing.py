@@ -66,7 +66,8 @@ class Publishing:
         if self._logbook.is_set_aside(shared.boot):
             return
         is_sound = (shared.inputs, shared.engine) == (scan.inputs, scan.header.engine) and len(set(holders)) >= 2
-        wanted, new = scan.unpublished if is_sound and not scan.header.ended else set(), dict[int, Result]()
+        may_publish = is_sound and not (scan.header.ended or scan.queued.header.is_mixed)
+        wanted, new = scan.unpublished if may_publish else set(), dict[int, Result]()
         for result in results:
             if result.row in wanted:
                 new.setdefault(result.row, result)

@@ -13,10 +13,10 @@ from slicefarm.model.blanks import as_chosen, skipping_blanks
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.flips import require_same_flips
 from slicefarm.model.incomplete import doing_without, noting, series_without
-from slicefarm.model.joining import MAY_BE_MIXED, MIXED
 from slicefarm.model.measured import as_measured
 from slicefarm.model.metadata import joined
 from slicefarm.model.old_formats import (
+    MAY_BE_MIXED,
     undone_in_reruns,
 )
 from slicefarm.model.processing import QUANTITIES, given
@@ -112,7 +112,7 @@ def plan_rerun(
     elif settings.center is not None:
         for doubt in kept.doubts if kept else _center_doubts(source):
             settings = settings if doubt in settings.notes else noting(settings, doubt)
-    if source.reason == MIXED or (source.header.joined and source.header.joined[1]):
+    if source.header.is_mixed:
         settings = settings if MAY_BE_MIXED in settings.notes else noting(settings, MAY_BE_MIXED)
     origin = Origin(
         scan=source.name,

@@ -14,6 +14,7 @@ from slicefarm.coordinator.core.series.tally import Course
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.model.errors import Problem
 from slicefarm.model.old_formats import (
+    MIXED,
     upgraded_settings,
 )
 from slicefarm.model.recipe import CenterSearch, Origin
@@ -54,6 +55,9 @@ def build_scan(name: str, header: Header, values: Mapping[str, bytes], settings:
             scan.last_frame.not_before(
                 *[header.tail_from] if header.tail_from else RecordSet(header.id).added_at(values)
             )
+        scan.acquisition = values.get(keys.acquisition, b"").decode() or None
+        if header.is_mixed and not header.ended and isinstance(scan, Queued):
+            scan.failures.verdict = MIXED
         scan.checks = Checks(decoded(values.get(keys.checks), list[RowCheck]) or ())
         # Up to release 0.7.0 any centre was recorded.
         if search and isinstance(scan, Queued) and (objection := scan.objection_to(search)):
@@ -109,7 +113,8 @@ def description(scan: Stored) -> dict[str, bytes]:
         keys.checks: scan.checks.stored,
         keys.course: scan.course,
     }
-    return {key: msgspec.msgpack.encode(part) for key, part in parts.items() if part}
+    bound = {keys.acquisition: scan.acquisition.encode()} if scan.acquisition else {}
+    return {key: msgspec.msgpack.encode(part) for key, part in parts.items() if part} | bound
 
 
 def decoded(value: bytes | None, kind: type[T]) -> T | None:

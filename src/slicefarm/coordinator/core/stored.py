@@ -35,6 +35,8 @@ class Stored(ABC):
     ) -> None:
         self.name, self.header, self.declared, self.unsaved, self.origin = name, header, declared, unsaved, origin
         self.search: CenterSearch | None = None
+        self.acquisition: str | None = None
+        """As the ledger has it. Stores write it there, with the first frame."""
         self.checks, self._tally = Checks(), FlawTally()
         self.records: dict[str, Record] = {}
         """Of the blobs under its own id. A series has only its flats and darks there."""
@@ -161,7 +163,9 @@ class Stored(ABC):
         return []
 
     def agrees_with(self, other: Self) -> bool:
-        """Whether two histories of one scan have the same bytes and centre, wherever both have any."""
+        """Whether two histories of one scan have the same acquisition, bytes and centre, wherever both have any."""
+        if self.acquisition and other.acquisition not in (None, self.acquisition):
+            return False
         centers = {scan.search.center for scan in (self, other) if scan.search}
         shared = self.records.keys() & other.records.keys()
         return len(centers) < 2 and all(self.records[place].digest == other.records[place].digest for place in shared)
@@ -169,6 +173,7 @@ class Stored(ABC):
     def catch_up_with(self, other: Self) -> None:
         """Takes in what it lacks of a history that it agrees with. Its own publications keep their places."""
         self.search, self.checks = other.search or self.search, other.checks
+        self.acquisition = other.acquisition or self.acquisition
         self.use_found_center()
         for place, record in sorted(other.records.items(), key=lambda item: item[1].seq):
             if place not in self.records:
@@ -207,6 +212,7 @@ class Stored(ABC):
             findings=report.findings,
             archive=self.header.archive,
             metadata=settings.metadata or {},
+            acquisition=self.acquisition,
         )
 
     @property

@@ -31,7 +31,7 @@ async def keep_clearing(term: Term) -> NoReturn:
                 if await _never_ended(term, scan):
                     declaration = await read_declaration(term, scan.id, await term.salvage.listings(scan.header))
                     if declaration and declaration.is_mixed:
-                        term.farm.joins.found_mixed(scan)
+                        term.farm.upkeep.found_mixed(scan)
                     if isinstance(scan, Series):
                         await end_as_declared(term, scan, declaration)
                     if await stores_know_more(term, scan):

@@ -47,9 +47,9 @@ async def declare(term: Term, scan: Stored, listings: Mapping[str, Listing]) -> 
         try:
             if isinstance(scan, Series):
                 told = await read_declaration(term, scan.id, listings)
-                if (declaration := _brought_up_to_date(term, told, scan)).gist != (told and told.gist):
+                if (declaration := _brought_up_to_date(told, scan)).gist != (told and told.gist):
                     lacking.append(pack_declaration(declaration, latest))
-            elif f"declaration/{(plain := _plain(term, scan)).least_number}" not in spares(listings, "declaration"):
+            elif f"declaration/{(plain := _plain(scan)).least_number}" not in spares(listings, "declaration"):
                 lacking.append(pack_declaration(plain))
         except Problem:  # The repairs of frames must not wait for it.
             is_due = False
@@ -89,7 +89,7 @@ async def declare_at_once(term: Term, series: Series) -> None:
     """Before an answer that no rebuilt ledger may undo. Raises a 503 if no store takes it."""
     await term.manifests.require_first(series)
     if (not series.header.ended or term.manifests.is_only_in_ledger(series)) and _is_worth_declaring(series):
-        declaration = _brought_up_to_date(term, None, series)
+        declaration = _brought_up_to_date(None, series)
         if _declared.get(series) != declaration.gist:
             await term.manifests.write_sidecar(series, pack_declaration(declaration))
             _declared[series] = declaration.gist
@@ -121,18 +121,20 @@ def _is_worth_declaring(scan: Stored) -> bool:
     return bool(scan.saved_frames or (isinstance(scan, Series) and scan.course.end))
 
 
-def _plain(term: Term, scan: Stored) -> Declaration:
-    return replace(Declaration.of(scan.name, scan.header, scan.declared), is_mixed=term.farm.joins.is_mixed(scan))
+def _plain(scan: Stored) -> Declaration:
+    declaration = Declaration.of(scan.name, scan.header, scan.declared)
+    return replace(declaration, is_mixed=scan.header.is_mixed, acquisition=scan.acquisition)
 
 
-def _brought_up_to_date(term: Term, told: Declaration | None, series: Series) -> Declaration:
+def _brought_up_to_date(told: Declaration | None, series: Series) -> Declaration:
     """What a restored ledger merely lacks is kept for the rebuild. What it contradicts is not."""
-    plain, course = _plain(term, series), series.course
+    plain, course = _plain(series), series.course
     told = told or plain
     checks = series.checks.stored if course.volumes.is_whole(0) else []
     may_end_there = course.end is None and course.projections.stop <= (told.end or 0)
     end = told.end if may_end_there else course.end
     search, is_mixed = series.search or told.search, plain.is_mixed or told.is_mixed
+    plain = replace(plain, acquisition=told.acquisition or plain.acquisition)
     return replace(plain, search=search, end=end, checks=checks or told.checks, is_mixed=is_mixed)
 
 

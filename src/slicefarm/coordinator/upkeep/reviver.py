@@ -5,6 +5,7 @@ but for those that a reader has seen listed, and those in a series' whole segmen
 """
 
 import asyncio
+import itertools
 from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
@@ -19,6 +20,7 @@ from slicefarm.coordinator.core.upkeep.repair import sound_copies
 from slicefarm.coordinator.core.upkeep.reviving import frames_among, receipts_to_seek, versions_among
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.adopter import Adopter, Found
+from slicefarm.coordinator.upkeep.binding import bind_again
 from slicefarm.coordinator.upkeep.declarer import end_as_declared, read_declaration
 from slicefarm.coordinator.upkeep.publications import publish_again, with_slices
 from slicefarm.model.errors import unavailable
@@ -38,6 +40,8 @@ class Reviver:
         self._term, self._farm, self._progress, self._found = term, term.farm, progress, found
         self._adopter, self._broadcast = Adopter(term, progress, found), Broadcast(term.farm.fleet)
         self._readers = asyncio.Semaphore(_READS_AT_ONCE)
+        self._strays: dict[str, set[str]] = {}
+        """By scan, the blobs of acquisitions that it has refused."""
 
     async def revive(self, scan_id: str, folders: Collection[str]) -> None:
         """`folders` are its own and its segments'. It does nothing if neither the ledger nor a sidecar names it."""
@@ -52,7 +56,13 @@ class Reviver:
         if scan.header.ended:
             return
         if declaration and declaration.is_mixed:
-            self._farm.joins.found_mixed(scan)
+            self._farm.upkeep.found_mixed(scan)
+        if scan.header.binds:
+            listings = {folder: await self._list(folder) for folder in folders}
+            if (strays := await bind_again(self._term, scan, declaration, listings)) is None:
+                left[scan_id] = f"{name!r} has had another acquisition since the restore, so it gets no earlier frames."
+                return
+            self._strays[scan_id] = strays
         if isinstance(scan, Series):
             await self._catch_up(scan, declaration, [*filter(is_inner, folders)])
         for folder in () if scan.origin else sorted(folders):
@@ -133,6 +143,8 @@ class Reviver:
 
     async def _frames_in(self, scan: Stored, folder: str) -> tuple[dict[str, Record], set[str]]:
         listings = await self._list(folder)
+        for listing, blob in itertools.product(listings.values(), self._strays.get(scan.id, ())):
+            listing.sound.discard(blob)
 
         async def read(blob: str, holders: list[str]) -> dict[str, Record]:
             async with self._readers:

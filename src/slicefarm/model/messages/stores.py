@@ -21,22 +21,8 @@ class SavedFrames(msgspec.Struct, frozen=True, array_like=True):
     records: dict[str, Record]
     at: Moment | None = None
     """When they were saved, if this store has just written them."""
-
-
-class Conflict(msgspec.Struct, frozen=True, array_like=True):
-    """A projection was refused, since its slot has another."""
-
-    scan_id: str
-    slot: str
-    at: Moment
-    is_anothers: bool = False
-    """Its sender says that the saved one is not its own."""
-    unix_s: float = 0
-    """By the store's wall clock, for a leader that can read none of the others."""
-
-    @property
-    def index(self) -> int:
-        return int(self.slot.partition("/")[2])
+    acquisition: str | None = None
+    """The one that the scan is bound to, if they were sent under it."""
 
 
 class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -74,7 +60,6 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     """A sample of what it has just saved: the scan's id, whether they are slices, how many, and their bytes."""
     rates: Rates | None = None
     saved: list[SavedFrames] = []
-    conflicts: list[Conflict] = []
     sent_at: Moment = {}
     takes_writes: bool = True
     """Its disk's latest write has neither failed nor hung."""

@@ -19,7 +19,7 @@ from slicefarm.model.clocks import Clocks, Moment
 from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import HEARTBEAT_S
-from slicefarm.model.messages.stores import Conflict, SavedFrames, StoreOrders, StoreReport
+from slicefarm.model.messages.stores import SavedFrames, StoreOrders, StoreReport
 from slicefarm.model.records import Record, digest_of
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.cpus import machine_boot, own_cpus
@@ -36,13 +36,11 @@ _TIME_LINK_EVERY_S, _TIMED_BYTES = 4.0, 1 << 18
 _MOST_UNREPORTED = 20_000
 """Frames. The leader finds older ones in the ledger."""
 _TERMS_READ = 3
-_MOST_CONFLICTS = 256
 
 
 class Outbox:
     def __init__(self, store: str = "") -> None:
         self.saved: deque[SavedFrames] = deque()
-        self.conflicts = deque[Conflict](maxlen=_MOST_CONFLICTS)
         self._unreported = 0
         boot_id = machine_boot()  # The monotonic clock outlasts this process.
         self.clocks = Clocks(digest_of(store.encode(), boot_id)[:12], _TERMS_READ)
@@ -59,17 +57,15 @@ class Outbox:
         """Without the ledger, a store takes no frame and serves no reader."""
         self.ledger_trouble = trouble
 
-    def frames_saved(self, scan_id: str, records: dict[str, Record], just_now: bool = False) -> None:
-        self.saved.append(SavedFrames(scan_id, records, self.now() if just_now else None))
+    def frames_saved(
+        self, scan_id: str, records: dict[str, Record], just_now: bool = False, acquisition: str | None = None
+    ) -> None:
+        self.saved.append(SavedFrames(scan_id, records, self.now() if just_now else None, acquisition))
         self._unreported += len(records)
         while self._unreported > _MOST_UNREPORTED:
             self._unreported -= len(self.saved.popleft().records)
         if scan_id not in self.unhurried:
             self.has_news.set()
-
-    def frames_refused(self, conflicts: list[Conflict]) -> None:
-        self.conflicts += conflicts
-        self.has_news.set()
 
     def take_saved(self) -> list[SavedFrames]:
         self._unreported = 0
@@ -132,7 +128,6 @@ async def keep_reporting(
             trouble=disk.pulse.trouble or outbox.ledger_trouble or disk.complaints.recent or outbox.complaints.recent,
             viewing_is_silent=viewing_is_silent(),
             saved=outbox.take_saved(),
-            conflicts=[outbox.conflicts.popleft() for _ in range(len(outbox.conflicts))],
             sent_at=outbox.now(),
             reaches=frozenset(stores.greeter.reached | leader.greeter.reached),
             answering=stores.greeter.answering | leader.greeter.answering | {node.name},

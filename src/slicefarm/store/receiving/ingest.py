@@ -1,7 +1,6 @@
 """Taking frames from a detector. The coordinator plays no part."""
 
 import asyncio
-import itertools
 import math
 import time
 from collections import OrderedDict, defaultdict
@@ -15,6 +14,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import ManifestReader
 from slicefarm.blobs.sending import Frame
 from slicefarm.ledger.client import Ledger
+from slicefarm.model.acquisitions import bound_to_another, name_in
 from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
 from slicefarm.model.measured import ANGLES_HEADER, angles_in
 from slicefarm.model.old_formats import (
@@ -30,7 +30,6 @@ from slicefarm.net.front import Convoy, Pieces, Request, route
 from slicefarm.net.server import SCAN_PATH, parse, problem_response, requested_scan, require_still_in_force
 from slicefarm.net.threads import Threads
 from slicefarm.store.measuring.tally import Tally
-from slicefarm.store.receiving.conflicts import Conflicts
 from slicefarm.store.receiving.frames import Layout
 from slicefarm.store.receiving.gate import Turn
 from slicefarm.store.receiving.lanes import Lanes
@@ -67,7 +66,6 @@ class Ingest:
         self._packers, self._tally = packers, tally
         self._scans: OrderedDict[str, _Scan] = OrderedDict()
         self._meetings: dict[str, asyncio.Task[_Scan | Problem]] = {}
-        self.conflicts = Conflicts(ledger)
 
     def routes(self) -> list[web.RouteDef]:
         return [route("PUT", SCAN_PATH + "/{kind}/{index}", self._put_frames)]
@@ -92,6 +90,7 @@ class Ingest:
         (header, settings, timetable, layout), kind, slots = scan, request.match_info["kind"], list[str]()
         if header.rerun_of:
             raise invalid(f"{name!r} is a re-run, and takes no frames.")
+        acquisition = name_in(named) if header.binds and (named := request.match_info.get("acquisition")) else None
         for text in request.match_info["index"].split(","):
             slots.append(settings.frame_slot(kind, index := parse(text, int, "The frame's index")))
         if len(slots) > 1 or "Content-Encoding" in request.headers:
@@ -136,25 +135,23 @@ class Ingest:
                 raise ConnectionResetError
             if header.ended:
                 _compare(name, slots, digests, angles, *await self._records(name, slots))
+            elif acquisition and (bound := self._saver.bound.get(header.id, acquisition)) != acquisition:
+                await self._require_repeats(name, bound, slots, digests, angles)
+                acquisition = None
             # A frame that has its record is written all the same, since its copies may be lost. Audits drop a surplus.
             request.must_finish = True
             # Its turn ends before the commit. Admitting less would not make the ledger quicker, which takes batches.
             # But where senders give up, the wait is for this store's own CPU, and frames would pile up behind the gate.
             is_patient = gate.patience_s(turn.group) == math.inf
-            saved = await self._save_at_home(header, frames, written, isinstance(request, Convoy))
+            saved = await self._save_at_home(header, frames, written, isinstance(request, Convoy), acquisition)
             note("frame_record")
         finally:
             leave()
         records, phase = (saved.records, "active") if saved.scan_is_open else await self._records(name, slots)
+        if acquisition and saved.acquisition and saved.acquisition != acquisition:
+            records = await self._require_repeats(name, saved.acquisition, slots, digests, angles)
         if phase not in ("active", "stalled"):
             self._forget(name)
-
-        if kind == "projections" and saved.scan_is_open:
-            callers = request.connections if isinstance(request, Convoy) else [request.connection] * len(slots)
-            each = [(it, slot, own) for it, slot, own in zip(callers, slots, digests, strict=True) if slot in records]
-            adding = (it for it, slot, own in each if slot in saved.created and records[slot].digest == own)
-            refused = [(it, slot) for it, slot, own in each if records[slot].digest != own]
-            await self.conflicts.note(header.id, request.headers, adding, refused)
 
         def verdict(slot: str, digest: str, angle_deg: float | None) -> tuple[int, Any]:
             try:
@@ -186,7 +183,7 @@ class Ingest:
         return await layout.frames(slots, body, self._packers)
 
     async def _save_at_home(
-        self, header: Header, frames: list[Frame], written: Callable[[], object], may_wait: bool
+        self, header: Header, frames: list[Frame], written: Callable[[], object], may_wait: bool, named: str | None
     ) -> Saved:
         """A series' projections go to their segments."""
         by_home = defaultdict[str, list[Frame]](list)
@@ -194,11 +191,22 @@ class Ingest:
             by_home[frame_home(header.id, frame.slot)].append(frame)
         if len(by_home) < 2:
             home = by_home.popitem()[0] if by_home else header.id
-            return await self._saver.save(home, frames, written, may_wait)
-        each = await asyncio.gather(*itertools.starmap(self._saver.save, by_home.items()))
+            return await self._saver.save(home, frames, written, may_wait, named)
+        each = await asyncio.gather(*(self._saver.save(*each, acquisition=named) for each in by_home.items()))
         parts = [saved.part([frame.slot for frame in frames]) for saved in each]
         records = {slot: record for part in parts for slot, record in part.records.items()}
-        return Saved(records, set[str]().union(*(part.created for part in parts)), all(it.scan_is_open for it in each))
+        created, bound = set[str]().union(*(part.created for part in parts)), max(it.acquisition or "" for it in each)
+        return Saved(records, created, all(it.scan_is_open for it in each), bound or None)
+
+    async def _require_repeats(
+        self, name: str, bound: str, slots: list[str], digests: list[str], angles: Sequence[float | None]
+    ) -> Mapping[str, Record]:
+        """Frames of another acquisition are refused, unless they are saved already and so add nothing."""
+        records, _ = await self._records(name, slots)
+        saved = {(slot, record.digest, record.angle_deg) for slot, record in records.items()}
+        if not saved.issuperset(zip(slots, digests, angles, strict=True)):
+            raise bound_to_another(name, bound)
+        return records
 
     async def _records(self, name: str, slots: list[str]) -> tuple[Mapping[str, Record], str]:
         """With the scan's phase."""

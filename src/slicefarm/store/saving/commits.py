@@ -4,6 +4,7 @@ Only one is under way at a time, so a slow ledger gets larger transactions, and 
 
 Each transaction expects the members and the sealed stores to be those that it knows. So a record names members on two
 machines, of which none has moved or ended its drain, however long its writer was paused or cut off.
+It also claims each scan for its frames' acquisition, so no scan gets records of two, whichever stores write them.
 """
 
 from collections.abc import Collection, Iterable, Mapping, Sequence, Set
@@ -41,6 +42,9 @@ class Commit(msgspec.Struct, frozen=True):
     """The holders' entries, as their writer knew them."""
     sidecars: tuple[tuple[str, ...], ...] = ()
     """The holders of each sidecar that was written apart."""
+    acquisition: str | None = None
+    is_offer: bool = False
+    """Its store did not know that the scan is bound to that one."""
 
     @property
     def may_wait_s(self) -> float:
@@ -60,12 +64,13 @@ class Saved(msgspec.Struct, frozen=True):
     """The slots' lasting records. None are given once the scan is not open, or for projections after its end."""
     created: set[str]
     scan_is_open: bool = True
+    acquisition: str | None = None
+    """The scan's, if the frames named one. They get no records if theirs is another."""
 
     def part(self, slots: Collection[str]) -> "Saved":
         """Takes those slots' claims with it."""
-        part = Saved(
-            {slot: self.records[slot] for slot in slots if slot in self.records}, self.created.intersection(slots)
-        )
+        records = {slot: self.records[slot] for slot in slots if slot in self.records}
+        part = Saved(records, self.created.intersection(slots), acquisition=self.acquisition)
         self.claim(slots)
         return part
 
@@ -101,7 +106,8 @@ class Committer:
         whole_keys = {scan_id: whole_key(scan_id) for scan_id in door_keys if is_inner(scan_id)}
         known: dict[str, bytes | None] = {key: self._ends.get(key, OPEN) for key in door_keys.values()}
         known |= dict.fromkeys(whole_keys.values())
-        may_wait_s = sum(commit.may_wait_s for commit in commits)
+        binding_keys = {scan_id: ScanKeys(outer_id(scan_id)).acquisition for scan_id in door_keys}
+        may_wait_s, bound = sum(commit.may_wait_s for commit in commits), dict[str, str]()
         while True:
             sealed = names_in(self._standing, SEALED_KEY)
             safe = [commit.is_safe(self._members, sealed) for commit in commits]
@@ -110,31 +116,48 @@ class Committer:
             }
             doors = {scan_id: door for scan_id, state in states.items() if (door := Door.decode(state))}
             offered = {scan_id: dict[str, Record]() for scan_id in doors}
-            for commit in reversed([*compress(commits, safe)]):  # Of those that share a slot, the first is offered.
-                if commit.scan_id in offered:
-                    offered[commit.scan_id] |= commit.through(doors[commit.scan_id])
+            claims = dict[str, str]()
+            for commit in (commit for commit in compress(commits, safe) if commit.scan_id in doors):
+                records, key, own = (
+                    commit.through(doors[commit.scan_id]),
+                    binding_keys[commit.scan_id],
+                    commit.acquisition,
+                )
+                if records and own and bound.get(key, own) == own:
+                    claims.setdefault(key, own)
+                if own in (None, claims.get(key)):
+                    offered[commit.scan_id] = records | offered[commit.scan_id]  # The first offer for a slot counts.
             keys = [key for scan_id in offered for key in (door_keys[scan_id], whole_keys.get(scan_id)) if key]
             expect = self._standing | {key: known[key] for key in keys}
             entries = dict[str, Entries]()
             for scan_id, records in offered.items():
                 entries |= RecordSet(scan_id).entries_of(records)
-            is_large = len(expect) + len(entries) > MAX_ADDING_KEYS or sum(map(len, offered.values())) > _MOST_RECORDS
+            key_count, claim = (
+                len(expect) + len(entries) + len(claims),
+                {key: it.encode() for key, it in claims.items()},
+            )
+            is_large = key_count > MAX_ADDING_KEYS or sum(map(len, offered.values())) > _MOST_RECORDS
             if is_large and (half := len(commits) // 2):
                 return [*await self._commit_all(commits[:half]), *await self._commit_all(commits[half:])]
-            if (taken := await self._ledger.add(entries, expect, self._outbox.now(), may_wait_s)) is not None:
+            if (taken := await self._ledger.add(entries, expect, self._outbox.now(), may_wait_s, claim)) is not None:
                 break
-            values = (await self._ledger.transact(read=list(expect))).values
+            values = (await self._ledger.transact(read=[*expect, *claims])).values
+            bound |= {key: values[key].decode() for key in claims if key in values}
             self._standing = {key: values.get(key) for key in self._standing}
             self._members = self._members.under(Changes.found_in(values))
             known |= {key: values.get(key) for key in keys}
             self._ends = {key: value for key, value in values.items() if value.startswith(OPEN + b" ")}
         self._batcher.gather_s = _GATHERING * self._ledger.gathers_s
-        saved = {scan_id: self._announce(scan_id, records, taken) for scan_id, records in offered.items()}
+        bound |= claims
+        saved = {each: self._announce(each, it, taken, bound.get(binding_keys[each])) for each, it in offered.items()}
 
         def outcome(commit: Commit, is_safe: bool) -> Saved | Problem:
             if not is_safe:
                 return unavailable("A store that took the frame has been drained or moved meanwhile. Send it again.")
             if door := doors.get(commit.scan_id):
+                if commit.acquisition and (its := saved[commit.scan_id].acquisition) not in (None, commit.acquisition):
+                    self._outbox.to_repair.add(outer_id(commit.scan_id))  # An audit tells the stores which has won.
+                    return Saved({}, set(), acquisition=its)
                 if not door.is_final and len(commit.through(door)) < len(commit.records):
                     return unavailable("The series may be about to end before this frame. Send it again.")
                 return saved[commit.scan_id].part(commit.records)
@@ -144,11 +167,13 @@ class Committer:
 
         return list(map(outcome, commits, safe))
 
-    def _announce(self, scan_id: str, offered: dict[str, Record], taken: Mapping[str, Entries]) -> Saved:
+    def _announce(
+        self, scan_id: str, offered: dict[str, Record], taken: Mapping[str, Entries], acquisition: str | None
+    ) -> Saved:
         created = offered
         if found := RecordSet(scan_id).frames_in(taken):
             created = {slot: record for slot, record in offered.items() if slot not in found}
-            self._outbox.frames_saved(scan_id, found)
+            self._outbox.frames_saved(scan_id, found, acquisition=acquisition)
         if created:
-            self._outbox.frames_saved(scan_id, created, just_now=True)
-        return Saved(created | found, set(created))
+            self._outbox.frames_saved(scan_id, created, just_now=True, acquisition=acquisition)
+        return Saved(created | found, set(created), acquisition=acquisition)

@@ -17,7 +17,8 @@ from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.files import appending
 from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem, invalid, unavailable
-from slicefarm.model.sidecars import RECEIPT_BYTES, receipt_of
+from slicefarm.model.segments import outer_id
+from slicefarm.model.sidecars import RECEIPT_BYTES, binding_receipt, receipt_of
 from slicefarm.model.versions import SECOND_RECEIPTS
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
@@ -45,8 +46,10 @@ class Receipts:
     async def commit(self, commit: Commit) -> Saved:
         """Raises a 503 if the receipts are not saved. The frames are, so a resend has only those left to do."""
         saved = await self._commit(commit)
-        if saved.records:
-            each = (receipt_of(commit.scan_id, slot, it.digest, it.angle_deg) for slot, it in saved.records.items())
+        each = [receipt_of(commit.scan_id, slot, it.digest, it.angle_deg) for slot, it in saved.records.items()]
+        if commit.is_offer and saved.acquisition:  # Whoever has won, this store lists no more of its frames.
+            each.append(binding_receipt(outer_id(commit.scan_id), saved.acquisition))
+        if each:
             peer = min({*next(iter(commit.records.values())).holders} - {self._name})
             await self._saves.submit((b"".join(each), peer))
         return saved

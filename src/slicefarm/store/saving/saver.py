@@ -8,17 +8,18 @@ Its sidecars are synced before its record is written, so the stores alone can br
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
 from typing import NoReturn
 
 from slicefarm.blobs.batches import MOST_BLOBS, SMALL_BYTES, BlobBatch
+from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.sending import Frame
-from slicefarm.blobs.sidecars import pack_declaration, pack_records
+from slicefarm.blobs.sidecars import pack_declaration, pack_records, pack_sidecar
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import Record, blob_name
 from slicefarm.model.segments import outer_id
-from slicefarm.model.sidecars import Declaration
+from slicefarm.model.sidecars import Declaration, Offer
 from slicefarm.net.loops import Bell
 from slicefarm.store.measuring.strain import Strain
 from slicefarm.store.saving.commits import Commit, Saved
@@ -35,10 +36,13 @@ _STRAINED_GAPS = 6
 """A strained process gathers for so many times its lateness. In the usual gaps it would take in only one frame."""
 
 _Holders = tuple[str, ...]
+_Stream = tuple[str, str | None]
+"""A scan's id, and the acquisition that its frames name."""
 
 
 @dataclass
 class _PendingBatch:
+    acquisition: str | None
     since_s: float = field(default_factory=time.monotonic)
     frames: list[Frame] = field(default_factory=list)
     size_bytes: int = 0
@@ -51,7 +55,9 @@ class _PendingBatch:
 class Saver:
     def __init__(self, writer: CopyWriter, commit: Callable[[Commit], Awaitable[Saved]], strain: Strain) -> None:
         self._writer, self._commit, self._strain = writer, commit, strain
-        self._gathering: dict[str, _PendingBatch] = {}
+        self._gathering: dict[_Stream, _PendingBatch] = {}
+        self.bound: dict[str, str] = {}
+        """Each scan's acquisition, once a commit has shown it."""
         self._declarations: dict[str, Declaration | None] = {}
         """None once a commit has checked its holders. Audits look after it from then on."""
         self._declaring: dict[str, asyncio.Task[_Holders | Problem]] = {}
@@ -66,22 +72,29 @@ class Saver:
     def forget(self, scan_id: str) -> None:
         self._declarations.pop(scan_id, None)
         self._declaring.pop(scan_id, None)
+        self.bound.pop(scan_id, None)
 
     async def save(
-        self, scan_id: str, frames: list[Frame], written: Callable[[], object] = lambda: None, may_wait: bool = False
+        self,
+        scan_id: str,
+        frames: list[Frame],
+        written: Callable[[], object] = lambda: None,
+        may_wait: bool = False,
+        acquisition: str | None = None,
     ) -> Saved:
         """The answer may cover other frames too. Once they have two copies, it calls `written` and drops them.
 
         Unless they `may_wait` for more, a large frame goes at once, and so do several that their sender has gathered.
         """
-        if (batch := self._gathering.get(scan_id)) and len(batch.frames) + len(frames) > MOST_BLOBS:
-            self._send_off(scan_id)
-        batch = self._gathering.get(scan_id) or self._gathering.setdefault(scan_id, _PendingBatch())
+        stream = scan_id, acquisition
+        if (batch := self._gathering.get(stream)) and len(batch.frames) + len(frames) > MOST_BLOBS:
+            self._send_off(stream)
+        batch = self._gathering.get(stream) or self._gathering.setdefault(stream, _PendingBatch(acquisition))
         batch.frames += frames
         batch.on_written.append(written)
         batch.size_bytes += (size_bytes := sum([len(frame.blob) for frame in frames]))
         if batch.size_bytes >= _BATCH_BYTES or (not may_wait and (size_bytes >= SMALL_BYTES or len(frames) > 1)):
-            self._send_off(scan_id)
+            self._send_off(stream)
         else:
             self._wanted.set()
         batch.waiters.append(self._loop.create_future())
@@ -99,9 +112,9 @@ class Saver:
                 now_s, frames = time.monotonic(), sum(len(batch.frames) for batch in self._gathering.values())
                 gap_s = min(_GAP_A_FRAME_S * (frames - 1) + _GAP_A_SCAN_S * (len(self._gathering) - 1), _MOST_GAP_S)
                 most_wait_s = _FEW_FRAMES_GAPS * gap_s if len(self._gathering) > 1 else 0
-                for scan_id, batch in list(self._gathering.items()):
+                for stream, batch in list(self._gathering.items()):
                     if len(batch.frames) >= _FEW_FRAMES or now_s + gap_s - batch.since_s >= most_wait_s:
-                        self._send_off(scan_id)
+                        self._send_off(stream)
                 if not self._gathering:
                     self._wanted.clear()
                 await asyncio.sleep(max(gap_s, _GAP_A_FRAME_S))
@@ -112,8 +125,8 @@ class Saver:
             async with asyncio.timeout(at_most_s):
                 await self._recorded.until(lambda: not self._unrecorded_frames or None)
 
-    def _send_off(self, scan_id: str) -> None:
-        self._tasks.create_task(self._save_together(scan_id, self._gathering.pop(scan_id)))
+    def _send_off(self, stream: _Stream) -> None:
+        self._tasks.create_task(self._save_together(stream[0], self._gathering.pop(stream)))
 
     async def _save_together(self, scan_id: str, batch: _PendingBatch) -> None:
         offered = [(frame.slot, frame.digest, frame.angle_deg) for frame in batch.frames]
@@ -150,12 +163,16 @@ class Saver:
                 self._declaring.pop(owner, None)
         if declaration and owner in self._declarations:
             self._declarations[owner] = None
+        if saved.acquisition and owner in self._declarations:
+            self.bound[owner] = saved.acquisition
         return saved
 
     async def _write(self, scan_id: str, batch: _PendingBatch) -> Commit:
         frames, batch.frames = batch.frames, []
         blobs = {blob_name(frame.slot, frame.digest): frame.blob for frame in frames}
         entries, sidecars = self._writer.entries(), self._declare_once(outer_id(scan_id))
+        if is_offer := batch.acquisition not in (None, self.bound.get(outer_id(scan_id))):
+            blobs = {**await self._offer(scan_id, batch.acquisition or "", frames), **blobs}
         measured = (frame for frame in reversed(frames) if frame.angle_deg is not None)
         if angles := {frame.slot: Record(frame.digest, (), angle_deg=frame.angle_deg) for frame in measured}:
             if len(blobs) < MOST_BLOBS:
@@ -172,7 +189,16 @@ class Saver:
         for written in batch.on_written:
             written()
         written_at = tuple(entries[it] for it in set(holders).union(*others) if it in entries)
-        return Commit(scan_id, records, batch.size_bytes, written_at, tuple(others))
+        return Commit(scan_id, records, batch.size_bytes, written_at, tuple(others), batch.acquisition, is_offer)
+
+    async def _offer(self, scan_id: str, acquisition: str, frames: list[Frame]) -> Mapping[str, Bytes]:
+        """Returns what must lead their batch. No disk may have the frames without it."""
+        records = {frame.slot: Record(frame.digest, (), angle_deg=frame.angle_deg) for frame in reversed(frames)}
+        sidecar = pack_sidecar("offers", Offer(acquisition, records))
+        if len(frames) < MOST_BLOBS:
+            return sidecar.blobs
+        await self._writer.write_two(scan_id, sidecar)
+        return {}
 
     def _declare_once(self, scan_id: str) -> list[asyncio.Task[_Holders | Problem]]:
         if not (declaration := self._declarations.get(scan_id)):

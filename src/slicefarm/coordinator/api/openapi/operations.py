@@ -8,6 +8,7 @@ from msgspec import Meta
 
 from slicefarm.access.tokens import IssuedToken, TokenId, TokenList, TokenRecord, TokenRequest
 from slicefarm.coordinator.api.requests import MAX_WAIT_S
+from slicefarm.model.acquisitions import Opening
 from slicefarm.model.api import (
     MAX_LISTED_SCANS,
     Accepted,
@@ -26,7 +27,7 @@ from slicefarm.model.labels import Rebuilt
 from slicefarm.model.looking import MAX_BIN, LinkRequest, Links
 from slicefarm.model.recipe import Recipe, Rerun
 from slicefarm.model.report import Report
-from slicefarm.model.scan import MAX_NAME_LENGTH, FrameKind, ScanSettings
+from slicefarm.model.scan import MAX_NAME_LENGTH, FrameKind
 from slicefarm.model.versions import Versions
 
 
@@ -167,7 +168,7 @@ OPERATIONS = [
         "Declares a scan, and gives the URLs that take its frames",
         Accepted,
         "conflict deleted offset_axis overloaded",
-        body=ScanSettings,
+        body=Opening,
         query="dry_run",
         creates=True,
     ),

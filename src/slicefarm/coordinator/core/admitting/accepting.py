@@ -48,9 +48,12 @@ class Accepting:
     _resumed: set[Queued] = field(default_factory=set)
     """Those that `_give_places` has seen."""
 
-    def scan_requested(self, name: str, settings: ScanSettings, new_id: str, unix_s: float = 0) -> None:
+    def scan_requested(
+        self, name: str, settings: ScanSettings, new_id: str, unix_s: float = 0, binds: bool = False
+    ) -> None:
         """For a name that is not taken."""
-        self._accept(new_scan(name, Header(new_id, "active", 0, self._staffing.engine, accepted_at=unix_s), settings))
+        header = Header(new_id, "active", 0, self._staffing.engine, accepted_at=unix_s, binds=binds)
+        self._accept(new_scan(name, header, settings))
 
     def dry_run_requested(self, name: str, settings: ScanSettings) -> float | None:
         """Returns the tail that the scan could expect, or raises its refusal. Nobody waits or is moved for it."""

@@ -27,7 +27,7 @@ from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.labels import Tombstone
 from slicefarm.model.moments import LedgerMoment
-from slicefarm.model.old_formats import upgraded_settings
+from slicefarm.model.old_formats import MIXED, upgraded_settings
 from slicefarm.model.records import Header, Record
 from slicefarm.model.report import RowCheck
 from slicefarm.model.sidecars import Declaration
@@ -145,6 +145,12 @@ class Upkeep:
         """The ledger had lost that scan, and its name is free. It was admitted once, and so is not judged again."""
         header = declaration.header
         self._catalog.accept(new_scan(declaration.name, header, upgraded_settings(header, declaration.settings, None)))
+
+    def found_mixed(self, scan: Stored) -> None:
+        """A leader up to release 0.10.0 had told the stores so, and the ledger has lost that."""
+        if isinstance(scan, Queued) and not scan.header.ended:
+            scan.failures.verdict = MIXED
+            self._catalog.change_header(scan, joined=(0, True), reason=MIXED)
 
     def sources_renamed(self, rerun: Stored, source: str, lender: str | None) -> None:
         self._catalog.change_header(rerun, rerun_of=source, flats_from=lender)

@@ -1,0 +1,55 @@
+# Binding a scan to one acquisition
+
+**Problem.** Senders with equal settings joined one scan, so a retake under the same name could fill the gaps of the first taking.
+The slices were then final, wrong, and without a warning. `two_senders_mix_a_scan` and `two_senders_mix_one_scan` showed it, and so did seven expected failures.
+
+Release 0.10.0 [guessed](bug-two-senders-mix-one-scan.md) from refusals: the client held back frames, stores noted conflicts in the ledger, and the leader judged runs of them by their times.
+That took 400 lines, and added a second to the tail of any scan that was opened twice. It could not work, since a retake that sends just the missing frames makes the same requests as a resumption.
+
+**Decision.** Ask for the fact. A sender names its acquisition, and the first saved frame binds the scan to it.
+
+## Where the name travels
+
+| Option | Verdict |
+|---|---|
+| A header on each frame | Every existing sender would have to change, or stay unprotected |
+| The path of the ingest URLs | Chosen. A sender that uses the URLs that it was given is protected with no change. The name is in Base64, since clients rewrite `..` and proxies `%2F` |
+
+A store strips that part from any path, so an ingest URL still stands for its store. The Python client adds it by itself, and keeps one set of connections for all scans.
+It does not send the name with `PUT S`, which a coordinator of 0.10.0 would refuse.
+
+## Who binds
+
+| Option | Verdict |
+|---|---|
+| The leader, at `PUT S` | An observer or a sender whose answer was lost would own a scan that it never sends to |
+| The store, in a call before its first frame | One more round trip, and a store that died next would leave a scan bound with no frame |
+| The transaction that records the frame | Chosen. It *claims* a key, which must be absent or have that name |
+
+The ledger member that gathers additions guesses a claimed key's value, as it does for blocks, and the back end checks the guess. So a claim costs one comparison and no call.
+The guess is renewed by each use. Otherwise it would expire after 30 s, and cost a running scan two more transactions each time.
+
+Another acquisition's frame gets 200 if the scan has that very frame. It adds nothing, and so a repeated request or a second `submit` of a finished file still works.
+
+## Rebuilding
+
+A store writes a frame before the ledger can refuse it, and `rebuild` records any frame that has no rival. So it would have filled the gaps with the refused acquisition.
+
+| Option | Verdict |
+|---|---|
+| Note the acquisition beside every batch | A sidecar for each batch, for as long as the scan runs |
+| Note it only until the store knows the binding | Chosen. After that the store refuses others before it writes. The *offer* leads the frames' own batch, so it costs no sync |
+
+The frames' receipts do not show whose offer won, since two acquisitions may begin with the same dark. So the binding has a receipt of its own, in the same sync, and the leader adds it to the declaration.
+
+A restored ledger may know a scan and not its binding. `PUT S` then rebuilds that scan before it gives out URLs.
+A sender that kept URLs from before the restore can still bind it first, at a store that has restarted. `rebuild` then adds none of the earlier frames, and says so.
+
+## Commands
+
+`submit`, `watch` and `simulate` use the digest of the first projection, since flats and darks are often shared. `submit` still compares every saved frame, because a file may have been mended since.
+If those include a projection, it carries on under whatever name the scan has. It no longer waits for another sender to fall silent.
+
+Bridges use a digest of what the detector calls the series: its unique id, or the first projection's id and time. A spool from before has none, so its scan takes the name that the cluster gave it.
+
+**Tests.** `tests/detector/test_two_senders.py`, `tests/store/test_acquisitions.py`, `tests/system/test_acquisitions.py` and the claims in `tests/ledger/test_merging.py`.

@@ -1,0 +1,69 @@
+"""Gives a new or restored ledger a scan's acquisition, before it gets back any of that scan's frames.
+
+A store writes a frame before the ledger can refuse it. So until a store knows that an acquisition is the scan's, it
+lists each such frame in an `Offer`. A receipt or the declaration then tells whose offer was taken.
+"""
+
+from collections.abc import Collection, Mapping
+
+from slicefarm.blobs.protocol import Listing
+from slicefarm.blobs.sidecars import read_sidecar
+from slicefarm.coordinator.broadcast import Broadcast
+from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.stored import Stored
+from slicefarm.coordinator.core.upkeep.repair import sound_copies
+from slicefarm.coordinator.term import Term
+from slicefarm.model.errors import unavailable
+from slicefarm.model.records import ScanKeys, blob_name
+from slicefarm.model.segments import Door, frame_home
+from slicefarm.model.sidecars import Declaration, Offer, binding_receipt, receipt_of
+
+
+async def bind_again(
+    term: Term, scan: Stored, declaration: Declaration | None, folders: Mapping[str, Mapping[str, Listing]]
+) -> set[str] | None:
+    """Returns the blobs that must get no record, since they are another acquisition's.
+
+    None if two have had frames acknowledged, one before a restore and one after. Their frames cannot be told apart.
+    """
+    offers = [
+        await read_sidecar(term.stores, folder, blob, holders, Offer)
+        for folder, listings in folders.items()
+        for blob, holders in sound_copies(listings, "offers").items()
+    ]
+    keys, receipts = ScanKeys(scan.id), await _find_receipts(term, scan, offers)
+    in_ledger = (await term.ledger.transact(read=[keys.acquisition])).values.get(keys.acquisition, b"").decode()
+    offered = {offer.acquisition for offer in offers}
+    taken = {name for name in offered if binding_receipt(scan.id, name) in receipts}
+    taken.update(filter(None, [declaration.acquisition if declaration else None, in_ledger]))
+    if len(taken) > 1:
+        return None
+    # With no rival, an offer may never have been answered. Its sender then knows no outcome, so either is right.
+    name = min(candidates) if len(candidates := taken or offered) == 1 else None
+    if name and not in_ledger:
+        door = Door(scan.course.end if isinstance(scan, Series) else None).encode()
+        expect, put = {keys.open: door, keys.acquisition: None}, {keys.acquisition: name.encode()}
+        if not (await term.ledger.transact(expect=expect, put=put)).succeeded:
+            raise unavailable(f"{scan.name!r} has changed meanwhile.")
+    term.farm.frames.bound(scan, name)
+    own = _receipts_of(scan, [offer for offer in offers if offer.acquisition == name])
+    # Two acquisitions may have the same flats and darks.
+    return {blob for it, blob in _receipts_of(scan, offers).items() if it not in own and it not in receipts}
+
+
+async def _find_receipts(term: Term, scan: Stored, offers: Collection[Offer]) -> set[bytes]:
+    sought = {binding_receipt(scan.id, offer.acquisition) for offer in offers}.union(_receipts_of(scan, offers))
+    if not sought:
+        return set()
+    found, _ = await Broadcast(term.farm.fleet).ask("find receipts", lambda it: term.stores.find_receipts(it, sought))
+    return set[bytes]().union(*found.values())
+
+
+def _receipts_of(scan: Stored, offers: Collection[Offer]) -> dict[bytes, str]:
+    """Those that their frames would have, with the blobs."""
+
+    def home(slot: str) -> str:
+        return frame_home(scan.id, slot) if scan.header.is_series else scan.id
+
+    frames = (each for offer in offers for each in offer.frames.items())
+    return {receipt_of(home(slot), slot, it.digest, it.angle_deg): blob_name(slot, it.digest) for slot, it in frames}

@@ -1,0 +1,63 @@
+"""A scan stays bound to its acquisition while no coordinator leads, and when the ledger is lost."""
+
+import pytest
+
+from tests.detector.test_two_senders import ingest_of, offer
+from tests.system import test_series as many
+from tests.system.commands import succeeds
+from tests.system.farm import ACQUISITION, problem_code
+from tests.system.scans import random_scan
+from tests.system.test_rebuilding import lose_ledger, running
+from tests.system.test_reviving import rebuild
+
+
+@pytest.mark.parametrize("way_back", ["rebuild", "restore and rebuild", "restore"])
+def test_a_refused_acquisition_gets_no_frame_in_although_the_stores_have_some(tmp_path, way_back):
+    with running(folder := tmp_path / "farm", coordinators=1, stores=3) as farm:
+        farm.open(scan := random_scan())
+        farm.ingest, others = sorted(farm.ingest), sorted(ingest_of(farm, scan))
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        farm.kill("coordinator-0")  # So no audit tells the stores which has won.
+        for slot in scan.slots[:9]:
+            assert offer(farm, scan, farm.ingest[:1], *slot).status_code == 201
+        # The other stores have not met the scan, so each writes its frame before the ledger refuses that.
+        assert offer(farm, scan, others[1:2], *scan.slots[1]).status_code == 200
+        assert problem_code(offer(farm, scan, others[2:], *scan.slots[-1], take=1), 409) == "conflict"
+    lose_ledger(folder, backup if "restore" in way_back else None)
+    with running(folder, coordinators=1, stores=3) as farm:
+        if "rebuild" in way_back:
+            assert rebuild(farm)["left"] == {}
+        assert problem_code(offer(farm, scan, ingest_of(farm, scan), *scan.slots[-2], take=1), 409) == "conflict"
+        assert farm.status(scan).items() >= {"saved_frames": 9, "acquisition": ACQUISITION}.items()
+        farm.ingest = farm.declare(scan).json()["ingest"]
+        farm.send(scan, scan.slots[9:])
+        farm.check(scan)
+        assert farm.status(scan)["acquisition"] == ACQUISITION
+
+
+def test_a_rebuild_adds_nothing_to_a_scan_that_another_has_bound_since_the_restore(tmp_path):
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        farm.open(scan := random_scan())
+        others = ingest_of(farm, scan)
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        farm.send(scan, scan.slots[:9])
+    lose_ledger(folder, backup)
+    with running(folder, coordinators=1) as farm:
+        bare = ingest_of(farm, scan, "?dry_run=true")
+        urls = [url + others[0][others[0].index("/acquisitions/") :] for url in bare]
+        assert offer(farm, scan, urls, *scan.slots[-1], take=1).status_code == 201
+        assert "another acquisition" in str(rebuild(farm)["left"])
+        assert farm.status(scan)["saved_frames"] == 1
+
+
+def test_a_series_and_an_ended_scan_come_back_with_their_acquisition(tmp_path):
+    with running(folder := tmp_path / "farm", coordinators=1) as farm:
+        farm.run(ended := random_scan())
+        many.begin(farm, series := many.random_series(30, max_projections=30))
+        assert many.put(farm, series, range(6)).ok
+    lose_ledger(folder, None)
+    with running(folder, coordinators=1) as farm:
+        rebuild(farm)
+        farm.ingest = ingest_of(farm, series)
+        assert problem_code(many.put(farm, series, range(6, 30)), 409) == "conflict"
+        assert farm.status(series)["acquisition"] == farm.status(ended)["acquisition"] == ACQUISITION

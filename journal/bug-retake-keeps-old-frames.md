@@ -24,10 +24,28 @@ A model that tested this fix found four faults in it.
 Another model then found that a copy in the folder's own order can put a master between its data files, so that `watch` never sent a sound scan. One TIFF that was restored with its old time did the same. `watch` no longer applies those two rules, since it has the earlier scan's frames to go by.
 It also refuses a retake that lost its first projection, and `--follow` allows for files that end a few places out of order.
 
-**Cost.** A retake in place that keeps its old flats waits for `--quiet-s`. `--follow` refuses such a copy as ambiguous, and plain `submit` sends it. Data files that are copied in reverse, 10 s apart, wait for `--quiet-s`. `watch` also refuses a sent folder whose second and third projections were mended.
+## A retake that lost its first projections
+
+By the projections' times alone, that is a scan which paused. Refusing every early pause would have refused sound scans after a beam dump, so two other facts decide.
+
+| Fact | Why no single scan gives it |
+|---|---|
+| The later files are newer than their folder | They were written over files that were already there |
+| The first of all the flats and darks was written in the gap | A scan takes those before its first projection, or after many |
+
+The first also lets a `watch` that never sent the earlier acquisition notice other lost frames.
+
+## Copies and mended frames
+
+`--follow` refused a copy that put a master between its data files. It now lists the folder when it starts. If the first projection's file comes later, nothing was there to be retaken, and the times do not count.
+`watch` refused a sent folder with two mended frames. It now wants three new ones among the first few, or the very two that a retake would begin with.
+
+**Not chosen.** Letting a finished copy pass if none of its files was overwritten, or if its gaps are under `--quiet-s`. A retake that renames its files into place has the same times, so either would trade a refusal for a wrong answer.
+
+**Cost.** A retake in place that keeps its old flats waits for `--quiet-s`. `--follow` refuses such a copy as ambiguous if that had ended before it started, and plain `submit` sends it. Data files that are copied in reverse, 10 s apart, wait for `--quiet-s`.
 
 **What no rule can see.** If a retake replaces its files by renaming and takes all its flats last, a follower that starts in the pause before those sees a scan with the morning's flats.
-To a follower, a retake that lost its first projection looks like a scan that paused after it. So it does to a `watch` that never sent the first acquisition, which also cannot tell slow data files of a retake from copies.
+If such a retake loses its first projection, its folder has the very times of a scan that paused: the expected failure and the test of a pause differ in nothing else. A `watch` that never sent the first acquisition also cannot tell slow data files of a retake from copies.
 
 **Tests.** Those on retakes and half replaced data files in `tests/sources/test_endings.py`, `tests/detector/test_copied_files.py`,
 `test_a_retake_that_lost_frames_does_not_get_the_old_ones_in_their_places` and `test_a_retake_that_has_not_yet_replaced_its_only_flats_is_not_sent_at_once`.

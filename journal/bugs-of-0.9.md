@@ -83,9 +83,9 @@ Of the last six, three found 14 in the core, the operator's tools and the connec
 
 | Bug | State |
 |---|---|
-| A followed retake that loses its first projections keeps the old ones | [The files' times cannot show it](bug-retake-keeps-old-frames.md) |
-| `--follow` refuses some copied files as a retake, and `watch` a folder with two mended frames | The price of those rules. Plain `submit` sends them |
-| The creator of a scan can complete another sender's on overloaded cores | From reading. Its expected failure has not shown it |
+| A followed retake that loses its first projections keeps the old ones | [Since fixed, wherever the folder shows it](bug-retake-keeps-old-frames.md) |
+| `--follow` refuses some copied files as a retake, and `watch` a folder with two mended frames | [Since fixed](bug-retake-keeps-old-frames.md), but for a copy that has ended before `--follow` starts |
+| The creator of a scan can complete another sender's on overloaded cores | [Since fixed](acquisitions.md) |
 | A Dectris series of darks that is missed whole, with no `--order`, passes for none | The log lists the missed series, and the exit status is 3 |
 | An edit of tomoscan's variables before a bridge's first start goes unseen, if the IOC gives no time stamps | Nothing shows it |
 | A ledger member that has lost its seat may never rejoin beside a disk that takes over 1.4 s a sync | [Tried, and failed](bug-slow-ledger-disk.md). It has no expected failure |

@@ -54,3 +54,32 @@ def test_old_files_among_new_ones_that_came_in_order_show_a_retake(tmp_path, tim
     with open_scan(tmp_path, Choices()) as scan:
         assert bool(sign_of_a_retake(tmp_path, scan)) == is_retake
         assert not sign_of_a_retake(tmp_path, scan, is_watched=True)
+
+
+def shows_a_retake(folder, projections_s, references_s, folder_s):
+    """The same to a watcher."""
+    for path in tiff_folder(folder).glob("*.tif"):
+        kind, number = path.stem.split("_")
+        os.utime(path, (0, projections_s[int(number)] if kind == "proj" else references_s))
+    os.utime(folder, (0, folder_s))
+    with open_scan(folder, Choices()) as scan:
+        sign = sign_of_a_retake(folder, scan)
+        assert sign == sign_of_a_retake(folder, scan, is_watched=True)
+        return bool(sign)
+
+
+@pytest.mark.parametrize("lost", [1, 5])
+@pytest.mark.parametrize(
+    ("references_s", "folder_s", "is_retake"),
+    [(1300, 1400, True), (990, 1011, True), (1320, 1011, True), (990, 1311, False), (1320, 1320, False)],
+    ids=["with new flats", "in place, old flats", "in place, flats last", "a pause", "a pause, flats last"],
+)
+def test_a_retake_that_lost_its_first_projections_is_no_scan_that_paused(
+    tmp_path, lost, references_s, folder_s, is_retake
+):
+    projections_s = [n + (1000 if n < lost else 1300) for n in range(12)]
+    assert shows_a_retake(tmp_path, projections_s, references_s, folder_s) == is_retake
+
+
+def test_a_slow_writer_may_fill_files_that_it_made_beforehand(tmp_path):
+    assert not shows_a_retake(tmp_path, [1000 + 10 * n for n in range(12)], 1000, folder_s=1001)

@@ -3,11 +3,13 @@
 The names of plain tests say what should hold, and does not.
 """
 
-from tests.known_issues.rows import Plain, shared
+from tests.known_issues.rows import Plain
 
 OPEN_BUGS = {
     "A followed retake can keep old frames": [
-        Plain("test_retakes.py::test_a_followed_retake_that_lost_its_first_projection_does_not_get_the_old_one"),
+        Plain(
+            "test_retakes.py::test_a_retake_by_renaming_that_lost_its_first_projection_and_kept_its_flats_is_noticed"
+        ),
     ],
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wrong_centre_is_doubted"),

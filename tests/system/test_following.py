@@ -13,7 +13,7 @@ import tifffile
 from msgspec.structs import replace
 
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
-from tests.sources.scan_files import Read
+from tests.sources.scan_files import Read, write_hdf5
 from tests.system import writers
 from tests.system.commands import refusal, succeeds
 from tests.system.farm import scan_path
@@ -252,3 +252,17 @@ def test_a_scan_that_awaits_its_angles_keeps_its_last_projection_back_and_does_n
     run.until_saved(29)
     assert run.farm.ask("GET", f"{scan_path(run.name)}/projections/24").status_code == 409
     assert run.status()["state"] == "acquiring"
+
+
+def test_files_that_are_copied_around_their_master_while_it_waits_are_sent(run):
+    run.path, run.flags = run.path.with_name("rock_master.h5"), [*RANGE, "--planned", 25, "--flat-value", 60000]
+    run.flags += ["--center", 15.5]
+    links = {f"entry/data/data_00000{n}": h5py.ExternalLink(f"rock_data_00000{n}.h5", "data") for n in (1, 2)}
+    first, second = np.split(writers.FRAMES["projections"], [12])
+    os.utime(write_hdf5(run.path.with_name("rock_data_000002.h5"), {"data": second}), (0, 1010))
+    os.utime(write_hdf5(run.path, links), (0, 1015))
+    run.follow()
+    assert "Waiting for" in run.process.stderr.readline()
+    os.utime(last := write_hdf5(run.path.with_name(".copying"), {"data": first}), (0, 1020))
+    last.rename(run.path.with_name("rock_data_000001.h5"))
+    assert run.has_the_files_slices()

@@ -231,6 +231,39 @@ def test_a_retake_that_lost_frames_does_not_get_the_old_ones_in_their_places(wat
     assert watch.once(*angles).returncode == 0 and watch.has_exported(path, "rock~2", *angles)
 
 
+@pytest.mark.parametrize("mended", [(1, 2), (0, 2)])
+def test_a_sent_folder_with_two_mended_frames_is_sent_again(watch, mended):
+    angles = "--angle-range", 0, 172.8, "--planned", 25
+    take_tiffs(path := watch.folder / "rock", 0, writers.ORDER)
+    assert watch.once(*angles).returncode == 0
+    take_tiffs(path, 1, [("projections", index) for index in mended])
+    assert watch.once(*angles).returncode == 0 and watch.has_exported(path, "rock~2", *angles)
+
+
+def test_a_retake_that_lost_its_first_projection_is_refused_although_the_first_taking_was_never_sent(watch):
+    take_tiffs(path := watch.folder / "rock", 0, writers.ORDER)
+    take_tiffs(path, 1, [frame for frame in writers.ORDER if frame != ("projections", 0)])
+    refused = watch.once("--angle-range", 0, 172.8, "--planned", 25)
+    assert refused.returncode == 1 and "two acquisitions" in refused.stderr and not watch.scans()
+
+
+@pytest.mark.parametrize("keeps_notes", [True, False])
+def test_no_export_is_made_of_a_scan_that_the_flags_would_not_give(watch, tmp_path, keeps_notes):
+    def once(*flags):
+        shutil.rmtree(watch.out, ignore_errors=True)
+        if not keeps_notes:
+            shutil.rmtree(tmp_path / "cache", ignore_errors=True)
+        return watch.once(*flags)
+
+    path = watch.write("rock.h5", 0)
+    assert once("--filter", "hann").returncode == 0
+    assert "has filter hann in place of" in watch.once().stdout
+    for flags in [], ["--filter", "parzen"], ["--filter", "hann", "--center", 15]:
+        assert "was sent with other flags" in (refused := once(*flags)).stderr and refused.returncode == 1
+        assert not list(watch.out.glob("*"))
+    assert once("--filter", "hann").returncode == 0 and watch.has_exported(path, "rock", "--filter", "hann")
+
+
 async def test_a_retake_that_has_not_yet_replaced_its_only_flats_is_not_sent_at_once(watch):
     async def send(phase):
         growing = GrowingScan(path, Choices(center=15.5, angle_range=(0, 172.8)), {"projections": 25})

@@ -78,13 +78,19 @@ class _Exports:
         out, folder = Path(template).expanduser().resolve(), self.folder.resolve()
         return out.relative_to(folder).parts if out.is_relative_to(folder) else ()
 
-    async def write(self, client: "AsyncClient", scan: str) -> list[str]:
+    async def write(self, client: "AsyncClient", scan: str, unasked: list[str]) -> list[str]:
+        """An export that is there stays. No new one is made of a scan that has something `unasked`."""
         from slicefarm.export import export_slices_async
-        from slicefarm.export.draft import is_export_of
+        from slicefarm.export.draft import is_export, is_export_of
 
         paths = [_filled(template, scan.partition("/")[2]) for template in self.templates]
         for out in map(Path, paths):
             if not is_export_of((await client.recipe(scan)).id, self.bits, out):
+                if unasked and not is_export(out):
+                    raise invalid(
+                        f"{scan} was sent with other flags, and has {' and '.join(unasked)}, so {out} is not written. "
+                        "Use `slicefarm export` for the scan as it is, or `slicefarm rerun` first to change it."
+                    )
                 await export_slices_async(client, scan, out, self.bits)
         return paths
 
@@ -138,8 +144,9 @@ def watch(
             name = scan_name(group, _name_of(path, folder))
         growing = GrowingScan(path, choices, sending.plan(choices))
         async with AsyncClient.from_file(cluster, patience_s) as client:
-            scan = await Unattended(client, name, growing, sending.reuse, sending.quiet_s).send(phase, needs)
-            return await _finish(client, scan, exports) if isinstance(scan, str) else scan
+            sender = Unattended(client, name, growing, sending.reuse, sending.quiet_s)
+            scan = await sender.send(phase, needs)
+            return await _finish(client, scan, exports, sender.unasked) if isinstance(scan, str) else scan
 
     typer.echo(f"Watching {printable(str(folder))}.", err=True)
     watcher = Watcher(
@@ -161,15 +168,16 @@ async def _require_group(client: "AsyncClient", group: str) -> None:
     await client.scans(group, limit=1)
 
 
-async def _finish(client: "AsyncClient", scan: str, exports: _Exports) -> str:
+async def _finish(client: "AsyncClient", scan: str, exports: _Exports, unasked: list[str]) -> str:
     try:
         status = await client.wait(scan)
     except Problem as problem:
         if problem.code not in ("deleted", "cancelled"):
             raise
         return f"{scan} was {problem.code}, and is not sent again."
-    paths = await exports.write(client, scan)
+    paths = await exports.write(client, scan, unasked)
     lines = [f"{scan} is complete, and exported to {' and '.join(paths)}." if paths else f"{scan} is complete."]
+    lines += [f"It was sent with other flags, and has {' and '.join(unasked)}."] * bool(unasked)
     return "\n  Warning: ".join(map(printable, lines + status.warnings))
 
 

@@ -7,12 +7,13 @@ Files that do not show their plan, or cannot be read while they are open, are wa
 """
 
 import asyncio
+import contextlib
 import functools
 import logging
 import math
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Container, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 from pathlib import Path
@@ -35,8 +36,9 @@ from slicefarm.sources.files import FileScan
 from slicefarm.sources.files.comparison import CHANGED, Guard, differences
 from slicefarm.sources.files.contents import listed
 from slicefarm.sources.files.growing import GrowingScan
-from slicefarm.sources.files.settling import overwritten_head, passed_over, rest_after_s
-from slicefarm.sources.files.stamps import stamp_of
+from slicefarm.sources.files.plans import unlike
+from slicefarm.sources.files.settling import left_from_before, overwritten_head, passed_over, rest_after_s
+from slicefarm.sources.files.stamps import stamp_of, stamps_in
 from slicefarm.sources.source import Pixels
 
 log = logging.getLogger(__name__)
@@ -78,6 +80,19 @@ def _files_of(source: FileScan) -> list[Path | None]:
     return [source.frame("projections", index).stack.path for index in range(source.settings.angles)]
 
 
+def _folder_s(source: FileScan) -> float:
+    """When the projections' folder last got or lost a file."""
+    stamps = (stamp_of(folder) for folder in {file.parent for file in _files_of(source) if file})
+    return max((stamp.written_ns / 1e9 for stamp in stamps if stamp), default=0)
+
+
+def _references_s(path: Path, source: FileScan) -> float:
+    """When the first of the folder's own flats and darks was written."""
+    files = {source.frame(*frame).stack.path for frame in frames_of(source.settings, ("darks", "flats"))}
+    stamps = (stamp_of(file) for file in files if file and file.is_relative_to(path))
+    return min((stamp.written_ns / 1e9 for stamp in stamps if stamp), default=0)
+
+
 def sign_of_a_retake(path: Path, source: FileScan, is_watched: bool = False) -> str:
     """Copies of a few large files end in any order. Theirs counts only if their master was written between them.
 
@@ -87,6 +102,8 @@ def sign_of_a_retake(path: Path, source: FileScan, is_watched: bool = False) -> 
     head, has_own_files = overwritten_head(times_s), len(set(_files_of(source))) == source.settings.angles
     if head and (has_own_files or (own and times_s[head] + rest_after_s(0) < own.written_ns / 1e9 <= times_s[0])):
         return f"its first {head} projections were written after all the others"
+    if has_own_files and (count := left_from_before(times_s, _folder_s(source), _references_s(path, source))):
+        return f"{count} of its projections are left from before the others were written anew"
     count = passed_over(times_s) if has_own_files and not is_watched else 0
     return f"{count} of its projections were written well before the first" * bool(count)
 
@@ -131,11 +148,14 @@ class Follower:
         self._sent = self._frames = 0
         self._found_last: Frame | None = None
         self._acquisition: str | None = None
+        self._found_first: Container[str] | None = None
+        """The files that were in or beside its path when it began, if it has run."""
         self._held, self._put_s = list[tuple[Frame, Pixels]](), time.monotonic()
 
     async def run(self) -> ScanSettings:
         """Returns once every frame is saved."""
         with self._reader:
+            self._found_first = await self._in_thread(self._list_files)
             if planned := await self._plan():
                 return await self._follow(planned)
         with Guard(self._path, self._growing.choices) as guard:
@@ -194,10 +214,12 @@ class Follower:
 
     async def _join(self, own: ScanSettings, jitters: Mapping[str, float]) -> ScanSettings | None:
         recipe, choices = await self._client.recipe(self._scan), self._growing.choices
-        own = with_recipe_of(recipe, own, choices) if self._is_watched else own
+        asked, own = own, with_recipe_of(recipe, own, choices) if self._is_watched else own
         for settings in declarations(recipe.settings, own, choices, jitters):
             try:
                 await self._client.open(self._scan, settings, self._acquisition)
+                if words := unlike(asked, own, jitters).values():
+                    log.warning("%s was begun with other flags, and keeps %s.", self._scan, listed([*words]))
                 return settings
             except Problem as problem:
                 if problem.code != "conflict":
@@ -307,9 +329,23 @@ class Follower:
                 return fault
 
     async def vet(self, source: FileScan) -> None:
-        if sign := await asyncio.to_thread(sign_of_a_retake, self._path, source, self._is_watched):
+        sign = await asyncio.to_thread(sign_of_a_retake, self._path, source, self._is_watched)
+        if sign and not self._saw_it_begin(source):
             raise half_retaken(self._path, sign)
         await vet_frames(self._client, source, source.packed, self._reuse, self._growing.choices.trust_angles)
+
+    def _list_files(self) -> Container[str] | None:
+        with contextlib.suppress(OSError):
+            return stamps_in(self._path) if is_dir(self._path) else stamps_in(self._path.parent, depth=0)
+        return None
+
+    def _saw_it_begin(self, source: FileScan) -> bool:
+        """If its first projection's file has come since, no earlier acquisition was there. Copies come in any order."""
+        first = source.frame("projections", 0).stack.path
+        if not first or self._found_first is None:
+            return False
+        was_listed = first.parent == self._path.parent or self._path in first.parents[:2]
+        return was_listed and str(first) not in self._found_first
 
     async def _put(self, frame: Frame, pixels: Pixels) -> None:
         self._put_s = time.monotonic()

@@ -42,6 +42,8 @@ from slicefarm.sources.files.stamps import Stamps, stamp_of
 _UNFINISHED, _WHOLE = ("acquiring", "stalled"), ("reconstructing", "complete")
 _COMPARED_AT_ONCE = 8
 _FREE, _DELETED = "unknown_scan", "deleted"
+_OTHER = "other"
+"""Stands for the flags of a scan that is known to have been sent with others."""
 _BEGUN, _FOLLOWED, _GIVEN_UP = "begun", "followed", "given up"
 """Notes on unfinished scans. That on a scan whose frames are all saved is a `_Sent`."""
 
@@ -68,9 +70,17 @@ class _Sent(NamedTuple):
         return cls(*words) if len(words := note.split()) == len(cls._fields) else cls()
 
 
+def _is_retaken(new: list[Frame]) -> bool:
+    """From those of a scan's first frames that are new. One or two may be mended, unless a retake would begin so."""
+    projections = [index for kind, index in new if kind == "projections"]
+    return bool(projections) and (len(new) > 2 or (len(new) == 2 and projections in ([0], [0, 1])))
+
+
 class Unattended:
     def __init__(self, client: AsyncClient, name: str, growing: GrowingScan, reuse: Reuse, quiet_s: float) -> None:
         self._client, self._name, self._growing, self._reuse, self._quiet_s = client, name, growing, reuse, quiet_s
+        self.unasked: list[str] = []
+        """If `send` has found the scan whole, what it has that today's flags would not give."""
 
     async def send(self, phase: Phase, known: Needs) -> str | Needs:
         """The scan's name, once all its frames are saved. The `phase` holds only for needs that were `known`."""
@@ -121,18 +131,20 @@ class Unattended:
                 if deleted and await self._source_file(scan) in ("", os.path.realpath(self._growing.path)):
                     deleted = None  # This file has had a later scan.
                 for other in earlier if state == _FREE else ():
-                    if len(new := await self._new_beginning(guard, other)) > 1 and new[-1][0] == "projections":
+                    if _is_retaken(await self._new_beginning(guard, other)):
                         raise half_retaken(self._growing.path, f"it begins with new frames, but has some of {other}")
                 if state in _UNFINISHED and await self._sends_as_it_began(scan):
-                    await self._write_note(scan, " ".join(now._replace(flags="other")))
+                    await self._write_note(scan, " ".join(now._replace(flags=_OTHER)))
                     return scan
                 if is_its := state == _FREE or await self._is_of(guard, scan, state, now):
                     if state == "cancelled":  # If a follower did that for the file's faults, they are told again.
                         await (await self._follower(scan)).vet(guard.source)
                         return scan
                     if state not in (_FREE, *_UNFINISHED) or await self._sends(guard, scan):
-                        flags = _Sent.read(await self._note(scan)).flags or now.flags
-                        await self._write_note(scan, " ".join(now._replace(flags=flags)))
+                        then = _Sent.read(await self._note(scan)).flags
+                        unasked = [] if then == now.flags or state == _FREE else await self._unasked(guard, scan, then)
+                        self.unasked = unasked if state in _WHOLE else []
+                        await self._write_note(scan, " ".join(now._replace(flags=_OTHER) if unasked else now))
                         return scan
                 elif state in _WHOLE:
                     if phase != "quiet" and await self._may_be_half_retaken(guard, scan):
@@ -141,6 +153,22 @@ class Unattended:
                 if state == "stalled" or (state in _UNFINISHED and not is_its and await self._began(scan)):
                     await self._give_up(guard.source, scan)
         raise AssertionError("the names never end")
+
+    async def _unasked(self, guard: Guard, scan: str, earlier_flags: str) -> list[str]:
+        """In words. Without a note of `earlier_flags`, flats that a flag names may just have been taken anew."""
+        recipe, source = await self._client.recipe(scan), guard.source
+        if lenders_of(recipe) != self._reuse:
+            return ["other lenders"]
+        lent = {name for kind in self._reuse.lenders for name in (kind, *COUNTING[kind], f"{kind[:-1]}_value")}
+        theirs = replace(recipe.settings, center=None) if recipe.search else recipe.settings
+        words = unlike(source.settings, theirs, source.jitters)
+        if theirs.center is None and source.settings.center is not None:
+            words["center"] = "a centre that was searched for"
+        for kind in FRAME_KINDS[:2] if earlier_flags else ():
+            if kind not in {*words, *lent} and theirs.count(kind) and await self._differs(guard, scan, (kind, 0)):
+                words[kind] = f"other {kind}"
+        lent |= {"center", "center_guess"} if self._reuse.center_from else set()
+        return [text for name, text in words.items() if name not in lent and not name.startswith("metadata.")]
 
     async def _began(self, scan: str) -> bool:
         return await self._note(scan) in (_BEGUN, _FOLLOWED)
@@ -254,7 +282,7 @@ class Unattended:
         oldest = min(reversed(times_s), key=times_s.__getitem__, default=last)
         if not any([await self._is_kept(guard, scan, ("projections", index)) for index in {last, oldest}]):
             return []
-        first: list[Frame] = [*((kind, 0) for kind in FRAME_KINDS), ("projections", 1), ("projections", 2)]
+        first: list[Frame] = [*((kind, 0) for kind in FRAME_KINDS), *(("projections", index) for index in (1, 2, 3))]
         shared = (frame for frame in first if frame[1] < min(own.count(frame[0]), theirs.count(frame[0])))
         return [frame for frame in shared if await self._differs(guard, scan, frame)]
 

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import re
+import statistics
 import time
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
@@ -51,6 +52,24 @@ def passed_over(times_s: Sequence[float]) -> int:
     new = [time_s for time_s in times_s if time_s >= times_s[0] - rest_after_s(0)]
     is_in_order = all(early <= late for early, late in zip(new, new[_THREADS:], strict=False))
     return old if 0 < (old := len(times_s) - len(new)) < len(new) and is_in_order else 0
+
+
+def left_from_before(times_s: Sequence[float], folder_s: float, references_s: float) -> int:
+    """How many files a retake has left, if most were written after a long gap. That alone may be a pause of one scan.
+
+    Two facts rule a pause out. The folder got its last file before the gap's end, so the later ones were overwritten.
+    Or the gap follows the first few projections, and the scan's very first flat or dark was written in it.
+    """
+    ordered = sorted(times_s)
+    gaps_s = [after - before for before, after in itertools.pairwise(ordered)]
+    for old, gap_s in enumerate(gaps_s[: (len(ordered) - 1) // 2], 1):
+        if gap_s > rest_after_s(0) and gap_s > rest_after_s(statistics.median(gaps_s)):
+            last_old_s, first_new_s = ordered[old - 1 : old + 1]
+            were_first = max(times_s[:old]) == last_old_s
+            is_begun_anew = were_first and last_old_s + rest_after_s(0) < references_s <= first_new_s
+            if is_begun_anew or ordered[0] < folder_s < first_new_s - rest_after_s(0):
+                return old
+    return 0
 
 
 class Succession:

@@ -24,6 +24,7 @@ from checker.sim import disks, stand_ins, system
 from checker.sim.kernel import Process, kernel
 from checker.sim.launch import Job, Outcome
 from checker.sim.network import network
+from slicefarm.local.limits import raise_open_file_limit
 
 Scenario = Callable[[], Coroutine[Any, Any, object]]
 
@@ -46,6 +47,8 @@ def main() -> NoReturn:
 def _run_seeds(job: Job) -> None:
     answers = os.fdopen(os.dup(1), "wb", buffering=0)
     os.dup2(2, 1)
+    os.umask(0o022)
+    raise_open_file_limit()  # Killed nodes keep their real files open.
     system.install()
     disks.install()
     stand_ins.install()
@@ -53,6 +56,17 @@ def _run_seeds(job: Job) -> None:
     scenario = functools.partial(pkgutil.resolve_name(job.scenario), **job.arguments)
     system.hash_without_addresses()
     waiting, running, ended, told = list(enumerate(job.seeds))[::-1], dict[int, int](), dict[int, bytes](), 0
+
+    def end(*_: object) -> NoReturn:
+        for child in running:
+            os.kill(child, signal.SIGKILL)
+            os.waitpid(child, 0)
+        shutil.rmtree(job.folder, ignore_errors=True)
+        _exit(1)
+
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGTERM, end)
+    _end_with_parent(signal.SIGTERM)
     while waiting or running:
         while waiting and len(running) < job.jobs:
             place, seed = waiting.pop()
@@ -63,6 +77,10 @@ def _run_seeds(job: Job) -> None:
         while told in ended:
             answers.write(ended.pop(told) + b"\n")
             told += 1
+
+
+def _end_with_parent(by: signal.Signals) -> None:
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, by)
 
 
 def _collect(seed: int, folder: Path, status: int) -> bytes:
@@ -85,10 +103,12 @@ def _run_seed(job: Job, scenario: Scenario, seed: int, folder: Path) -> NoReturn
         kernel.fail(f"{kernel.process.name} still computes after {_MOST_CPU_S} s:\n{''.join(traceback.format_stack())}")
         tell()
 
-    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    _end_with_parent(signal.SIGKILL)
     answer = folder.with_suffix(".json").open("wb")
     kernel.seed, kernel.now, kernel.log = seed, 0.0, sys.stderr if job.logs else None
-    kernel.tracing = Path(job.traces, str(seed)).open("w") if job.traces else None  # noqa: SIM115
+    trace = Path(job.traces or job.folder, f"{seed}.trace").open("w")  # noqa: SIM115
+    kernel.tracing = trace if job.traces else None  # It is open either way, since nodes can see descriptors' numbers.
     folder.mkdir()
     os.chdir(folder)
     signal.signal(signal.SIGVTALRM, give_up)

@@ -22,7 +22,8 @@ _READING_S = 1e-7
 """A look at the clock moves it, so that no measured time is zero."""
 _TURN_S, _JOB_S = 100e-6, 400e-6
 """About how long a process's main thread computes each time that it wakes, and any other thread."""
-_HICCUPS, _HICCUP_FACTOR = 0.002, 50
+_HICCUPS, _HICCUP_FACTORS = 0.002, (5, 50, 250)
+"""So many steps take longer, by up to a factor that each machine draws."""
 _SPINNING_READS, _SPIN_S = 200, 0.005
 """A thread that keeps reading the clock is waiting for it, so then each reading takes long."""
 _EPOCH_S = 1_800_000_000
@@ -38,7 +39,8 @@ class Machine:
         """Detector pixels that one core adds in a second."""
         self.slowness = 1.0
         """A factor on the time of all that it computes."""
-        self._chance = kernel.chance(f"clocks of {name}")
+        self._chance = kernel.chance(f"machine {name}")
+        self.hiccup_factor = self._chance.choice(_HICCUP_FACTORS)
         self.wall_offset_s = _EPOCH_S + self._chance.uniform(-2, 2)
         self.monotonic_offset_s = self._chance.uniform(100, 1e5)
 
@@ -134,7 +136,7 @@ class Thread:
         """Draws the time for its next step, and counts that as computed."""
         process = self.process
         if (draw := process.pace()) < _HICCUPS:
-            draw *= _HICCUP_FACTOR / _HICCUPS
+            draw *= process.machine.hiccup_factor / _HICCUPS
         seconds = self._usual_work_s * (0.1 + 2 * draw) * process.machine.slowness
         self.cpu_s += seconds
         process.cpu_s += seconds

@@ -93,7 +93,7 @@ def first_difference(seed: int, scenario: str = SCENARIO) -> str | None:
     with tempfile.TemporaryDirectory() as one, tempfile.TemporaryDirectory() as other:
         for folder in (one, other):
             list(simulate([seed], scenario, traces=Path(folder)))
-        first, second = (Path(folder, str(seed)).read_text().splitlines() for folder in (one, other))
+        first, second = (Path(folder, f"{seed}.trace").read_text().splitlines() for folder in (one, other))
     for number, pair in enumerate(zip([*first, "The end."], [*second, "The end."], strict=False)):
         if pair[0] != pair[1]:
             before = [line[:200] for line in first[max(0, number - 5) : number]]

@@ -19,7 +19,7 @@ from checker.sim.system import replace
 if TYPE_CHECKING:
     from slicefarm.store.viewing.channel import Channel
 
-_PACKAGES = ("access", "archive", "blobs", "client", "coordinator", "engine", "ledger", "model", "store", "worker")
+_PACKAGES = "access", "archive", "blobs", "client", "coordinator", "engine", "ledger", "net", "store", "worker"
 """They are imported whole before the first seed, so that none has to."""
 _CLOSING_ANGLES = 30
 """Closing a slice takes as long as adding so many of its projections."""

@@ -18,6 +18,7 @@ import socket
 import sys
 import threading
 import time
+import warnings
 from collections.abc import Callable
 from types import SimpleNamespace
 from typing import Any
@@ -41,6 +42,7 @@ def install() -> None:
     gc.disable()  # It would run one process's finalizers in another, at a moment that depends on all allocations.
     replace(gc, collect=lambda *_: 0)
     sys.unraisablehook = lambda raised: kernel.fail(f"{kernel.process.name} has ignored an error", raised.exc_value)
+    warnings.simplefilter("error", RuntimeWarning)  # Among them is a coroutine that nobody awaited.
     logging.root.addHandler(_Log())
     logging.root.setLevel(logging.INFO)
 

@@ -110,6 +110,11 @@ class Call(Entry, frozen=True, kw_only=True):
         return self.status is not None and 200 <= self.status < 300 and not self.malformed
 
     @property
+    def acquisition(self) -> str:
+        """As an ingest URL has it. Empty if that names none."""
+        return self.url.partition("/acquisitions/")[2]
+
+    @property
     def unknown(self) -> bool:
         return self.status is None or self.status >= 500
 

@@ -16,6 +16,7 @@ SCAN_RULES: Sequence[Callable[[Story], Iterator[str]]] = (
     frames.frames_kept,
     frames.frames_read_back,
     frames.one_winner,
+    frames.one_acquisition,
     frames.stalls_reported,
     slices.right_bytes,
     slices.published_once,

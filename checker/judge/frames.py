@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator
 
+from checker.history import Call
 from checker.judge.story import Story, cite, first_start, missing
 
 STATUS_LAG_S = 2.0
@@ -44,13 +45,27 @@ def one_winner(story: Story) -> Iterator[str]:
         if len(created) > 1 or any(put.start_s > story.acknowledged_s[frame] for put in created):
             yield f"{cite(created[-1])} saved {frame} anew, so its first record was lost"
         # A cancelled scan refuses frames with the same status.
-        conflicts = [put for put in puts if put.status == 409 and put.end_s < cancel_s]
+        conflicts = [put for put in puts if put.status == 409 and put.end_s < cancel_s and not _is_outrun(story, put)]
         possible_winners = {put.pixels for put in puts} - {put.pixels for put in conflicts}
         for call in conflicts:
             if call.pixels in taken:
                 yield f"{cite(call)} refused the pixels that won"
             elif not any(put.pixels in possible_winners and put.start_s < call.end_s for put in puts):
                 yield f"{cite(call)} although no other pixels can have won {frame}"
+
+
+def one_acquisition(story: Story) -> Iterator[str]:
+    taken = {put.acquisition: put for put in story.granted("put") if put.acquisition}
+    if len(taken) > 1:
+        yield f"frames of two acquisitions were acknowledged: {'; '.join(map(cite, taken.values()))}"
+
+
+def _is_outrun(story: Story, put: Call) -> bool:
+    """Whether a frame of another acquisition may have bound the scan before this one was answered."""
+    if not put.acquisition or any(it.acquisition == put.acquisition for it in story.granted("put")):
+        return False
+    rivals = (it for it in story.asked("put") if it.acquisition not in ("", put.acquisition))
+    return first_start(it for it in rivals if it.ok or it.unknown) < put.end_s
 
 
 def stalls_reported(story: Story) -> Iterator[str]:

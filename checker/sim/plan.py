@@ -22,7 +22,7 @@ LOSSES = {"empty": _WITH_DISK, "old": _WITH_DISK, "flip": _STORE, "flip_lines": 
 ON_MEMBERS: dict[str, tuple[Role, ...]] = {"join": ("store", "coordinator"), "leave": ("store", "coordinator")}
 """They need the larger layout. After them, a rebuild would need new files of configuration."""
 TARGETS = ON_PROCESSES | ON_THE_NETWORK | ON_DISKS | LOSSES | ON_MEMBERS
-SENDERS = ("detector", "scientist", "program", "wide", "series")
+SENDERS = ("detector", "scientist", "program", "rivals", "wide", "series")
 """A run has one of these at least."""
 WORK = (*SENDERS, "readers", "tokens", "drains", "rebuild")
 _RARER = {"wide": 0.2, "series": 0.5, "rebuild": 0.5, "tokens": 0.5}

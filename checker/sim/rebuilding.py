@@ -35,6 +35,8 @@ async def lose_and_rebuild(rig: Rig, client: Client, work: Work, backup: Content
             kernel.fail(f"The rebuild is not whole: {rebuilt}")
         names = [node.name for node in rig.joined]
         client.history.add(Fault(kind="rebuild", roles=[], nodes=names, start_s=start_s, end_s=client.history.now_s()))
+        for detector, frames in withheld.items():
+            await (await detector.retake()).stream(frames, untidy=False)
         await asyncio.gather(*(detector.stream(frames, untidy=True) for detector, frames in withheld.items()))
         await asyncio.gather(*(operator.wait(detector.scan.name) for detector in detectors))
     await asyncio.gather(*(detector.contest() for detector in detectors))

@@ -108,6 +108,11 @@ class Work:
     async def _detector(self) -> None:
         await self.detector_for(self.some_scan("detector")).run_untidily(self._rng.choice(FATES))
 
+    async def _rivals(self) -> None:
+        self.group.catalog.append(scan := self.some_scan("rivals"))
+        winner = await Detector(self._client, scan, self._fork()).race_a_retake()
+        self._makers.append(lambda: [winner.reference])
+
     async def _scientist(self) -> None:
         scientist = Scientist(self._client, self.some_scan("scientist"), self.group.catalog, self._fork())
         self._makers.append(scientist.reference_makers)

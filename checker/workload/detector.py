@@ -7,6 +7,7 @@ original, so a frame that the cluster loses later stays lost, and the scan never
 import asyncio
 import random
 from collections.abc import Awaitable, Callable
+from dataclasses import replace
 from typing import Literal
 
 from checker.history import Due, Reference
@@ -22,6 +23,7 @@ class Detector:
     def __init__(self, client: Client, scan: Scan, rng: random.Random) -> None:
         self.client, self.scan, self.rng = client, scan, rng
         self.winners: dict[str, Pixels] = {}
+        self.has_saved = False
         self._senders = asyncio.Semaphore(SENDERS)
 
     async def run_untidily(self, fate: Fate) -> None:
@@ -66,6 +68,20 @@ class Detector:
         await self._open()
         await self.stream(list(self.scan.frames), untidy=False)
         await self.wait_for("complete")
+
+    async def retake(self) -> "Detector":
+        """Another sender opens the same scan. It has other pixels, and so an acquisition of its own."""
+        scan = replace(self.scan, frames={frame: rival(pixels) for frame, pixels in self.scan.frames.items()})
+        await (other := Detector(self.client.as_a(Client), scan, self.rng))._open()
+        return other
+
+    async def race_a_retake(self) -> "Detector":
+        """Both send every frame. Returns the one whose frames were taken."""
+        self.client.history.add(self.scan.declared())
+        _, other = await asyncio.gather(self._open(), self.retake())
+        await asyncio.gather(*(each.stream(each._shuffled(), untidy=False) for each in (self, other)))
+        await self.wait_for("complete")
+        return other if other.has_saved else self
 
     async def run_tidily(self) -> bool:
         """Asks once, and returns whether the scan was accepted."""
@@ -118,6 +134,7 @@ class Detector:
             name = self.scan.name
             call = await self.client.insist(self.client.put, name, frame, pixels, urls=self.client.ingest[name])
         if call.ok:
+            self.has_saved = True
             self.winners.setdefault(frame, pixels)
         elif call.code == "conflict" and pixels is self.scan.frames[frame]:
             # The rival may never hear that it won: the scan can be deleted first, or the run's time be up.

@@ -28,7 +28,11 @@ def cut_from(*stores):
 
 TORN = hurt("kill", 5, 6, "store-2")
 MENDED = Repair(start_s=7, end_s=9, done=True)
+OURS, THEIRS = ({"url": f"http://store/acquisitions/{name}"} for name in "ab")
 GOOD = {
+    "another acquisition is refused a frame that nobody has sent": good(
+        flat=put(2, "flats/0", **OURS), a=put(4, "projections/1", "x", 409, **THEIRS)
+    ),
     "a manifest's two stores are hurt": good(
         a=MISSING, b=hurt("kill", 32, 34, "store-0"), c=hurt("flip", 5, 6, "store-1")
     ),
@@ -170,6 +174,9 @@ BAD = [
     ("no_false_alarm", good(a=LOST, b=hurt("power", 32, 34, "store-0", "store-1"), c=hurt("last_copy", 40, 45))),
     ("spare_node_can_go", good(a=Spared(claim="ready", nodes=["a"], at_s=40, served=False))),
     ("nodes_stay_up", good(a=Exit(node="a", at_s=5, code=1))),
+    ("one_acquisition", good(flat=put(2, "flats/0", **OURS), first=put(3, "projections/0", **THEIRS))),
+    ("one_winner", good(flat=put(2, "flats/0", **OURS), a=put(1.5, "projections/1", "x", 409, **THEIRS))),
+    ("one_winner", good(flat=put(2, "flats/0", **OURS), a=put(4, "projections/1", "x", 409, **OURS))),
     *group_cases.BAD,
 ]
 

@@ -21,5 +21,5 @@ lets the next draft have them, which brought that to about 4 ms.
 
 Sending does not give way to a disk that hangs or fails, when memory is crowded, or by over 500 frames. In those cases the cluster is the safer place.
 
-**What is left.** On two cores, the stand-in camera and the library's receiving thread take 1.9, and nothing is left to write with. Such frames could not yet have been written, and the next start lists them.
+**What is left.** With the three cores to itself, the script then passed ten runs of eleven. It fails beside other work. On two cores, the stand-in camera and the library's receiving thread take 1.9, and nothing is left to write with. Such frames could not yet have been written, and the next start lists them.
 `tests/bridges/test_queued_frames.py` checks the order on virtual time, and `test_pva_kills.py` kills a bridge at a fixed write.

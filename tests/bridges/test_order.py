@@ -10,6 +10,8 @@ import pytest
 
 from benchmarks.live_detectors import LOCATIONS, nt_array
 from slicefarm.bridges.pva.order import Arrival, ReorderBuffer
+from slicefarm.bridges.report import Report
+from slicefarm.client import ScanSettings
 from tests.bridges.beamline import ALL, MODE, Beamline, projections
 from tests.bridges.rig import new_scan
 from tests.bridges.test_pva_bridge import PLAN, connect, searches_only_loopback
@@ -114,7 +116,15 @@ def test_a_scan_with_an_ignored_trigger_keeps_its_frames_but_does_not_turn_final
     for seed in range(10):
         draw, camera = random.Random(seed), {"attributes": attributes, "restart_at": restart_at}
         beamline = fly([draw.uniform(0, 0.08) for _ in range(100)], ignored, **camera)
-        assert stalls_for(beamline) == ignored[0] and f"they are {len(ignored)} steps further on" in beamline.log
+        assert stalls_for(beamline) == ignored[0] and f"add {len(ignored)} x the step" in beamline.log
+
+
+def test_the_rerun_that_is_advised_after_an_ignored_trigger_asks_for_angles(caplog):
+    (beamline := fly([0] * 100, [50])).stop()
+    (scan,) = beamline.assembly.scans
+    scan.settings = ScanSettings(rows=2, columns=4, flats=3, angles_deg=scan.geometry.angles_deg)
+    Report().delivered(scan)
+    assert caplog.text.strip().endswith("--incomplete --angles FILE")
 
 
 def test_a_series_tells_of_an_ignored_trigger_while_it_runs():

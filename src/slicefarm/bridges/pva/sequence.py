@@ -12,7 +12,7 @@ Nothing is carried from one of tomoscan's runs into the next.
 
 from dataclasses import dataclass, replace
 
-from slicefarm.bridges.assembly import UNHEARD, Assembly, Frame, Geometry, References
+from slicefarm.bridges.assembly import UNHEARD, WITHHELD, Assembly, Frame, Geometry, References
 from slicefarm.bridges.pva.acquisition import Acquisition
 from slicefarm.bridges.pva.leftovers import Leftovers
 from slicefarm.bridges.pva.numbering import Numbering, Shot, Tick
@@ -28,7 +28,7 @@ _MAY_LAG = (
 )
 _LAGGING = (
     "the time stamps show that the camera ignored a trigger, and the scan must not turn final with wrong angles. From "
-    "projection {} on, they are {} steps further on. Re-run it with --incomplete and --angles"
+    "projection {} on, add {} x the step to each angle"
 )
 _MAY_BE_TURNED = (
     "The uniqueId skips {} before the first projection, and NumImagesCounter does not. If the driver discarded "
@@ -325,7 +325,8 @@ class Sequencer:
             proved, spared = proved[:-1], proved[-1:]  # So the scan stalls, with all else saved for a re-run.
         self._place(acquisition, proved)
         self._warn_of_lag(acquisition)
-        if (found := acquisition.beat.found) and acquisition.origin is not None:
+        if spared and (found := acquisition.beat.found) and acquisition.origin is not None and self._assembly.open:
+            self._assembly.open.lose(WITHHELD, kind, plan.angles - 1)
             self._leftovers.set_aside(spared, _LAGGING.format(found[0] - acquisition.origin, found[1]))
         advice = f". {_ADD_COUNTER}" if acquisition.first.marks.count is None else ""
         self._set_aside(acquisition.waiting, doubt or f"nothing proves which {kind} they are{advice}")

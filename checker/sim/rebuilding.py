@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import copy
 import random
+from collections.abc import Awaitable, Callable
 
 from checker.history import Fault
 from checker.sim.kernel import kernel
@@ -13,6 +14,9 @@ from checker.sim.work import Work
 from checker.workload.client import Client
 from checker.workload.detector import Detector
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE
+
+_Withheld = dict[Detector, list[str]]
+"""The frames that each has yet to send."""
 
 
 async def back_up(rig: Rig, after_s: float) -> Contents:
@@ -24,10 +28,11 @@ async def lose_and_rebuild(rig: Rig, client: Client, work: Work, backup: Content
     """No client is at work from the loss until the rebuild, and no status is asked for while counts may fall."""
     detectors = [work.detector_for(work.some_scan("rebuilt")) for _ in range(rng.randint(1, 3))]
     withheld = {it: rng.sample(list(it.scan.frames), rng.choice([0, 1, 3])) for it in detectors}
-    await asyncio.gather(*(detector.send_all_but(frames) for detector, frames in withheld.items()))
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(rng.choice([0, 0.1, 1]) * rng.random()):
-            await _keep_listing(client, detectors, rng)
+    series = work.begin_series() if not work.series and rng.random() < 0.5 else None
+    sending = [detector.send_all_but(frames) for detector, frames in withheld.items()]
+    await asyncio.gather(*sending, *[series.send(rng.randint(1, 3))] if series else [])
+    listed = [(it.client, it.scan.name) for it in (*detectors, *(series.detectors if series else ()))]
+    await _until_the_loss(listed, withheld, rng)
     start_s = client.history.now_s()
     _lose_the_ledger(rig, backup if rng.random() < 0.5 else None, has_power=rng.random() < 0.5)
     async with rig.client() as operator:
@@ -40,12 +45,29 @@ async def lose_and_rebuild(rig: Rig, client: Client, work: Work, backup: Content
         await asyncio.gather(*(detector.stream(frames, untidy=True) for detector, frames in withheld.items()))
         await asyncio.gather(*(operator.wait(detector.scan.name) for detector in detectors))
     await asyncio.gather(*(detector.contest() for detector in detectors))
+    if series:
+        await series.send(rng.randint(0, 2))
+        await series.finish()
 
 
-async def _keep_listing(client: Client, detectors: list[Detector], rng: random.Random) -> None:
-    while True:
-        await client.publications(rng.choice(client.endpoints), rng.choice(detectors).scan.name, after=0)
-        await asyncio.sleep(rng.expovariate(20))
+async def _until_the_loss(listed: list[tuple[Client, str]], withheld: _Withheld, rng: random.Random) -> None:
+    """It comes amid readers, rivals of saved frames and frames that have no answer yet."""
+
+    async def keep_asking(ask: Callable[[], Awaitable[object]]) -> None:
+        while True:
+            await asyncio.sleep(rng.expovariate(100))
+            await ask()
+
+    async def list_publications() -> None:
+        client, scan = rng.choice(listed)
+        await client.publications(rng.choice(client.endpoints), scan, after=0)
+
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(rng.choice([0.02, 0.1, 1]) * rng.random()), asyncio.TaskGroup() as group:
+            group.create_task(keep_asking(list_publications))
+            for detector, frames in withheld.items():
+                group.create_task(detector.stream(frames[1:], untidy=False))
+                group.create_task(keep_asking(detector.contest))
 
 
 def _lose_the_ledger(rig: Rig, backup: Contents | None, has_power: bool) -> None:

@@ -88,6 +88,14 @@ class Work:
         self._makers.append(lambda: [detector.reference])
         return detector
 
+    def begin_series(self) -> series.Sender:
+        """A run can have only one. One in ten crosses the edge of two segments."""
+        rng = self._rng
+        first = SEGMENT_RECORDS - 30 if rng.random() < 0.1 else rng.randrange(24)
+        self.series = sender = series.Sender(self._client, series.Windows((12, 3, 17), 24, first), rng.getrandbits(32))
+        self._makers.append(lambda: [detector.reference for detector in sender.detectors])
+        return sender
+
     def some_scan(self, kind: str) -> Scan:
         rng = self._rng
         scan = replace(uneven_scan(self._name(kind), rng, _LARGEST), searched=rng.random() < 0.3)
@@ -132,11 +140,7 @@ class Work:
         await self.detector_for(replace(scan, searched=rng.random() < 0.3, recipe=recipe)).send_in_order()
 
     async def _series(self, over: asyncio.Event) -> None:
-        """One in ten crosses the edge of two segments."""
-        rng = self._rng
-        first = SEGMENT_RECORDS - 30 if rng.random() < 0.1 else rng.randrange(24)
-        self.series = sender = series.Sender(self._client, series.Windows((12, 3, 17), 24, first), rng.getrandbits(32))
-        self._makers.append(lambda: [detector.reference for detector in sender.detectors])
+        sender = self.begin_series()
         async with asyncio.TaskGroup() as sending:
             beside = [sender.keep_starting(sending), browse(sender.client, sender.readable, self._fork(), per_s=5)]
             tasks = [*map(sending.create_task, beside)]

@@ -86,9 +86,9 @@ class Sender:
         slices = (f"slices/{number}" for number in range(len(self.detectors) * self._windows.shape[1]))
         return [*{*self._first.frames, *(f"projections/{index}" for index in range(self.projections))}, *slices]
 
-    async def keep_starting(self, sending: asyncio.TaskGroup) -> None:
+    async def keep_starting(self, sending: asyncio.TaskGroup, volumes: int = _MOST_VOLUMES) -> None:
         room = asyncio.Semaphore(SCANS_AT_ONCE)
-        for number in range(_MOST_VOLUMES):
+        for number in range(len(self.detectors), len(self.detectors) + volumes):
             await room.acquire()
             own = noisy_scan("", self._rng.getrandbits(32), self._windows.shape, seconds=0.3).frames
             frames = {name: own[name] if "projections" in name else it for name, it in self._first.frames.items()}
@@ -96,6 +96,10 @@ class Sender:
             self.detectors.append(Detector(self.client, volume, random.Random(self._rng.getrandbits(64))))
             sending.create_task(self._send(number)).add_done_callback(lambda _: room.release())
             await asyncio.sleep(self._rng.uniform(0.3, 1))
+
+    async def send(self, volumes: int) -> None:
+        async with asyncio.TaskGroup() as sending:
+            await self.keep_starting(sending, volumes)
 
     async def finish(self) -> None:
         """Once all its volumes are sent. It reads them back."""

@@ -1,12 +1,12 @@
-"""Losing every ledger member while scans are unfinished, and restoring the ledger as docs/backup.md says."""
+"""What ends some runs: every ledger member goes back, or is lost and restored as docs/backup.md says."""
 
 import asyncio
 import contextlib
 import copy
 import random
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 
-from checker.history import Fault
+from checker.history import Fault, History
 from checker.sim.kernel import kernel
 from checker.sim.ledger import COPY_FILE, Contents
 from checker.sim.rig import Rig
@@ -68,6 +68,19 @@ async def _until_the_loss(listed: list[tuple[Client, str]], withheld: _Withheld,
             for detector, frames in withheld.items():
                 group.create_task(detector.stream(frames[1:], untidy=False))
                 group.create_task(keep_asking(detector.contest))
+
+
+@contextlib.contextmanager
+def rolled_back(rig: Rig, history: History, backup: Contents, restart_everything: bool) -> Iterator[None]:
+    """Every ledger member goes back, and nobody accepts the loss. The cluster cannot survive that, and must notice."""
+    start_s, stopped = history.now_s(), rig.joined if restart_everything else rig.role("ledger")
+    kernel.note(f"FAULT The ledger goes back, and {len(stopped)} nodes start again.")
+    for node in stopped:
+        rig.kill(node.name)
+    rig.quorum.contents = backup
+    rig.start(*(names := [node.name for node in stopped]))
+    yield
+    history.add(Fault(kind="rollback", roles=["ledger"], nodes=names, start_s=start_s, end_s=history.now_s()))
 
 
 def _lose_the_ledger(rig: Rig, backup: Contents | None, has_power: bool) -> None:

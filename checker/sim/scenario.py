@@ -5,14 +5,15 @@ import contextlib
 import random
 from collections.abc import Awaitable, Collection
 
-from checker.history import History
+from checker.history import History, Remains
 from checker.judge import judge
 from checker.lab.inspection import drained, settled_audit
+from checker.run import ROLLBACK_WATCH_S
 from checker.series import judge_series
 from checker.sim.faults import Saboteur
 from checker.sim.kernel import kernel
 from checker.sim.plan import TARGETS, WORK, Plan, draw_plan
-from checker.sim.rebuilding import back_up, lose_and_rebuild
+from checker.sim.rebuilding import back_up, lose_and_rebuild, rolled_back
 from checker.sim.rig import Rig
 from checker.sim.work import Work
 from checker.workload import series
@@ -35,12 +36,16 @@ async def run(faults: Collection[str] = TARGETS, work: Collection[str] = WORK) -
         try:
             await _work_under_faults(plan, saboteur, clients)
             await _settle(rig, client, saboteur, clients)
-            if "drains" in plan.work and not clients.series:
+            if "drains" in plan.work and not clients.series and "rollback" not in plan.work:
                 await _empty_a_store(rig, client, rng)
             if "rebuild" in plan.work:
                 async with asyncio.timeout(2 * FINISH_WITHIN_S):
                     await lose_and_rebuild(rig, client, clients, await backup, rng)
                 await _settle(rig, client, saboteur, clients)
+            elif "rollback" in plan.work:
+                with rolled_back(rig, history, await backup, restart_everything=rng.random() < 0.5):
+                    await _for(ROLLBACK_WATCH_S, clients.revisit())
+                    history.add(Remains(copies=rig.copies(), archive=rig.archived()))
         except TimeoutError:
             kernel.fail("The clients have not finished, although the faults have healed.")
     history.entries += await clients.references()
@@ -66,7 +71,7 @@ async def _settle(rig: Rig, client: Client, saboteur: Saboteur, work: Work) -> N
     async with asyncio.timeout(FINISH_WITHIN_S):
         await work.read_back()
     await rig.wait_for_repair(client, saboteur.damaged, tidy=True)
-    if work.series:
+    if work.series and not work.series.is_deleted:
         async with rig.client() as operator:
             history.add(await settled_audit(rig, client, work.series.blobs, (await operator.recipe(series.NAME)).id))
     else:

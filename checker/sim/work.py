@@ -38,6 +38,7 @@ class Work:
         self._rig, self._client, self._rng = rig, client, rng
         self.group = Group("sim", client)
         self._makers: list[Callable[[], list[Maker]]] = []
+        self._detectors: list[Detector] = []
         self._numbers = itertools.count()
         self.series: series.Sender | None = None
         self._revoked: list[tuple[Client, Scan]] = []
@@ -76,6 +77,14 @@ class Work:
     async def read_back(self) -> None:
         await self.group.read_back()
 
+    async def revisit(self) -> None:
+        """Reads and contests the old scans until it is cancelled, without insisting on answers."""
+        async with asyncio.TaskGroup() as group:
+            group.create_task(browse(self._client, self.group.catalog, self._fork(), per_s=20))
+            for detector in itertools.cycle(self._detectors):
+                group.create_task(detector.contest())
+                await asyncio.sleep(0.1)
+
     async def read_frames(self) -> None:
         await asyncio.gather(*(read_frames(self._client, scan) for scan in self.group.scans))
 
@@ -83,7 +92,7 @@ class Work:
         return [await maker(_reconstruct) for makers in self._makers for maker in makers()]
 
     def detector_for(self, scan: Scan) -> Detector:
-        detector = Detector(self._client, scan, self._fork())
+        self._detectors.append(detector := Detector(self._client, scan, self._fork()))
         self.group.catalog.append(scan)
         self._makers.append(lambda: [detector.reference])
         return detector
@@ -140,15 +149,24 @@ class Work:
         await self.detector_for(replace(scan, searched=rng.random() < 0.3, recipe=recipe)).send_in_order()
 
     async def _series(self, over: asyncio.Event) -> None:
-        sender = self.begin_series()
-        async with asyncio.TaskGroup() as sending:
-            beside = [sender.keep_starting(sending), browse(sender.client, sender.readable, self._fork(), per_s=5)]
-            tasks = [*map(sending.create_task, beside)]
-            await asyncio.sleep(0)
-            await over.wait()
-            for task in tasks:
-                task.cancel()
-        await sender.finish()
+        """Half of them end early, and are deleted. Most of those are in the archive by then, or on their way."""
+        sender, rng = self.begin_series(), self._fork()
+        async with asyncio.TaskGroup() as group:
+            readers = group.create_task(browse(sender.client, sender.readable, rng, per_s=5))
+            if rng.random() < 0.5:
+                await sender.send(volumes=rng.randint(1, 4))
+                await sender.finish()
+                if rng.random() < 0.7:
+                    await sender.archive(wait=rng.random() < 0.5)
+                await asyncio.sleep(rng.choice([0, 0.1, 1]) * rng.random())
+                await sender.delete()
+            else:
+                async with asyncio.TaskGroup() as sending:
+                    starter = sending.create_task(sender.keep_starting(sending))
+                    await over.wait()
+                    starter.cancel()
+                await sender.finish()
+            readers.cancel()
 
     def _name(self, kind: str) -> str:
         return f"{self.group.name}/{kind}-{next(self._numbers)}"

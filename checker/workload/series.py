@@ -33,12 +33,12 @@ class Windows:
 
 
 class VolumesAsScans(Client):
-    """Opening a volume opens its series, and its frames have their numbers in that."""
+    """Opening or deleting a volume does that to its series, and its frames have their numbers in that."""
 
     windows: Windows
 
     async def _call(self, action: Action, method: str, url: str, scan: str, path: str = "", **rest: Any) -> Call:
-        if action not in ("open", "put", "frame"):
+        if action not in ("open", "put", "frame", "delete"):
             return await super()._call(action, method, url, scan, path, **rest)
         windows = self.windows
         if action == "open":
@@ -75,6 +75,7 @@ class Sender:
         self._first = noisy_scan(NAME, seed, self._windows.shape, seconds=0.3)
         self.detectors: list[Detector] = []
         self.readable: list[Scan] = []
+        self.is_deleted = False
 
     @property
     def projections(self) -> int:
@@ -106,6 +107,16 @@ class Sender:
         await self.client.insist(self.client.finish, self.projections)
         await wait_until(self.client, NAME, lambda status: status.state == "complete")
         await asyncio.gather(*(read_everything(self.client, volume) for volume in self.readable))
+
+    async def archive(self, wait: bool) -> None:
+        await self.client.insist(self.client.archive, NAME)
+        if wait:
+            await wait_until(self.client, NAME, lambda status: status.archive == "done")
+            await asyncio.gather(*(read_everything(self.client, volume) for volume in self.readable))
+
+    async def delete(self) -> None:
+        self.is_deleted = True
+        await asyncio.gather(*(self.client.insist(self.client.delete, volume.name) for volume in self.readable))
 
     async def _send(self, number: int) -> None:
         """One of its projections comes late, and later volumes may overtake it."""

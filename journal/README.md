@@ -119,6 +119,7 @@ showed, its cause, its fix and its test.
 - [phase-retrieval](phase-retrieval.md): Paganin's filter on tasks that hold only some rows.
 - [consistency-check](consistency-check.md): Checking a scan against its own frames.
 - [false-findings](false-findings.md): Blaming fewer sound scans, without losing a true finding.
+- [guesses](guesses.md): One fixed set of scans for the search, the report and stacks, and what it showed of each guess.
 - [binning-and-tilt](binning-and-tilt.md): Binning for quick trials, and correcting a tilted axis.
 - [alignment](alignment.md): Telling which motor to move, and naming a lean along the beam.
 - [beamline-troubles](beamline-troubles.md): Slits, things that do not turn, outliers, moving stripes and wrong optics.

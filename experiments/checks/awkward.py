@@ -108,3 +108,62 @@ AWKWARD: dict[str, Callable[[Made], Made]] = {
     "wide plates": lambda s: regular(s, "plates", 1.6),
     "porous": porous,
 }
+
+
+def long_plate(scan: Made) -> Made:
+    """It is thin, and longer than the view."""
+    rng = np.random.default_rng([scan.seed, 9])
+    size, flatness, attenuation = rng.uniform(1.2, 2.5), rng.uniform(0.01, 0.06), rng.uniform(2, 8)
+    plate = scan.but(rows=4, size=size, flatness=flatness, attenuation=attenuation)
+    return plate.but(grains=int(rng.choice([0, 12])), off_axis=rng.uniform(0, 0.15))
+
+
+def drifting_axis(scan: Made) -> Made:
+    """The picture creeps aside by 3 to 12 columns, steadily or as a stage does that warms up. The angles are right."""
+    rng = np.random.default_rng([scan.seed, 10])
+    by, warms = rng.uniform(3, 12) * rng.choice([-1, 1]), rng.random() < 0.5
+    angles, off_axis = scan.angles * rng.choice([1, 2, 2]), scan.off_axis * rng.choice([0.1, 0.3, 1])
+    angles = np.arange(len(angles)) * 111.246 if scan.seed % 8 == 7 else angles
+    own = scan.but(rows=4, angles=angles, off_axis=off_axis, flatness=rng.choice([1, scan.flatness]), given_px=None)
+    return own.but(shift_px=lambda time: by * ((1 - np.exp(-3 * time) if warms else time) - 0.5))
+
+
+@dataclass(frozen=True)
+class Loose(Made):
+    """Round grains in air, each of which few rows cut."""
+
+    grain_px: tuple[float, float] = 2, 6
+
+    @functools.cached_property
+    def _grains(self) -> np.ndarray:
+        """Each one's x, y, row and radius."""
+        least, most = self.grain_px
+        rng, margin = np.random.default_rng(self.seed), most + 2
+        return rng.uniform((-5, -48, margin, least), (55, 12, self.rows - margin, most), (self.grains, 4))
+
+    @property
+    def move(self) -> complex:
+        """What centres them."""
+        x, y, _, radius = self._grains.T
+        return -complex(np.average(x + 1j * y, weights=radius**3))
+
+    def _integrals(self, row: int, time: np.ndarray) -> np.ndarray:
+        radians, u = np.radians(self.angles)[:, None], np.arange(self.columns) - self.center
+        total = np.zeros((len(radians), self.columns))
+        for x, y, z, radius in self._grains[np.abs(self._grains[:, 2] - row) < self._grains[:, 3]]:
+            away = u - x * np.cos(radians) - y * np.sin(radians)
+            total += np.sqrt(np.maximum(radius**2 - away**2 - (row - z) ** 2, 0))
+        return total * 0.2 / self.grain_px[1]
+
+
+def _loose(grains: int, grain_px: tuple[float, float]) -> Callable[[int], Loose]:
+    return lambda seed: Loose(seed=seed, rows=96, angles=np.arange(120) * 1.5, grains=grains, grain_px=grain_px)
+
+
+LOOSE = {
+    "one grain": _loose(1, (15, 30)),
+    "three large grains": _loose(3, (10, 20)),
+    "12 grains": _loose(12, (2, 6)),
+    "60 grains": _loose(60, (2, 6)),
+    "400 grains": _loose(400, (2, 6)),
+}

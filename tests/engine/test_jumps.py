@@ -103,6 +103,7 @@ def test_half_a_turn_that_is_partly_blocked_at_an_end_gets_its_centre(views, col
     read_band = made.but(spoil=lambda light: light * shade).read_band
     assert find_center(made.settings, read_band).center == pytest.approx(made.center, abs=0.3)
     assert find_center(for_engine("fourier-8", made.settings), read_band).center != pytest.approx(made.center, abs=1)
+    assert find_center(for_engine("fourier-9", made.settings), read_band).doubt  # As in release 0.10.0.
 
 
 @pytest.mark.parametrize(

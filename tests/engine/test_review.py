@@ -10,6 +10,7 @@ from slicefarm.engine import find_center
 from slicefarm.engine.center.review import Review
 from slicefarm.engine.flat_field import flat_field
 from slicefarm.model.engines import for_engine
+from slicefarm.model.errors import Problem
 from tests.engine.test_check import codes, report
 
 
@@ -47,9 +48,33 @@ def test_a_beam_that_drifts_overrules_no_right_centre(seed):
     assert drifting.trial(seed)[0].startswith("right")
 
 
-def test_a_centre_that_the_outlines_of_opaque_parts_contradict_is_doubted():
+def test_the_outlines_of_opaque_parts_give_the_centre_and_the_doubt_stays():
     scan = hidden.FAMILIES["an inclusion, wide half turn"](17)
-    assert f"about column {int(scan.center)}." in find_center(scan.settings, scan.read_band).doubt
+    search = find_center(scan.settings, scan.read_band)
+    assert search.center == pytest.approx(scan.center, abs=0.2) and "suggest 138.2" in search.doubt
+
+
+def in_wide_steps_and_blocked_at_first(rows):
+    scan = random_scan(2).but(rows=rows, given_px=None, angles=np.arange(72) * 2.5)
+    (shade := np.ones((len(scan.angles), scan.columns)))[:4, :128] = 0.2
+    return scan.but(spoil=lambda light: light * shade)
+
+
+@pytest.mark.parametrize("rows", [6, 200])
+def test_the_centre_of_mass_serves_where_the_first_views_are_partly_blocked(rows):
+    assert error_of(in_wide_steps_and_blocked_at_first(rows)) < 0.3
+
+
+def test_a_vague_match_at_the_ends_of_a_half_turn_that_stops_short_is_right_or_doubted():
+    assert drifting.trial(281, sparse=True)[0] != "WRONG"
+
+
+def test_a_scan_of_release_0_10_keeps_the_centre_that_it_gave():
+    scans = hidden.FAMILIES["an inclusion, wide half turn"](17), in_wide_steps_and_blocked_at_first(6)
+    assert [find_center(for_engine("fourier-9", one.settings), one.read_band).center for one in scans] == [
+        138.21,
+        127.5,
+    ]
 
 
 def test_the_noise_behind_something_opaque_refutes_no_right_centre():
@@ -87,7 +112,9 @@ def test_the_centre_of_two_sheets_is_right_or_doubted(view, seed):
 
 
 def test_a_bolder_match_that_fits_worse_overrules_no_right_centre():
-    assert error_of(periodic.random_scan(periodic.layers, "half acquisition", 9006)) < 0.5
+    assert error_of(scan := periodic.random_scan(periodic.layers, "half acquisition", 9006)) < 0.5
+    with pytest.raises(Problem, match="cannot be stitched"):  # As in release 0.10.0.
+        find_center(for_engine("fourier-9", scan.settings), scan.read_band)
 
 
 @pytest.mark.parametrize(("density", "is_judged"), [(0.5, True), (1.5, False)])

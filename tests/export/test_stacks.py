@@ -221,6 +221,11 @@ def test_what_belongs_to_the_detectors_rows_moves_no_scan(seed):
     assert joined(scans, apart) == (apart, 0, 0)
 
 
+def test_details_that_match_far_from_the_given_offset_refute_it_however_tiny_they_are():
+    scans, apart, _ = made(98)
+    assert (joined(scans, apart), joined(scans, apart - 18)) == ((apart, 0, 0), None)
+
+
 def test_two_unrelated_grains_at_the_far_ends_show_no_direction(client, scanned, tmp_path):
     rod = [Spheroid(0, 0, 0, 0.8, 1000, 2), grain(2, radius=0.11), grain(63, 0.36, 0.15, radius=0.08)]
     scans = scanned(0, 50, rod, photons=200_000), scanned(30, 50, rod, photons=200_000)

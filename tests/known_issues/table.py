@@ -12,13 +12,9 @@ OPEN_BUGS = {
         ),
     ],
     "Faulty input can go unnoticed": [
-        Plain("test_centres.py::test_a_wrong_centre_is_doubted"),
-        Plain("test_centres.py::test_a_scan_in_wide_steps_whose_first_views_are_partly_blocked_gets_its_centre"),
         Plain("test_centres.py::test_a_wide_laminate_gets_its_centre_in_a_beam_that_tilts"),
-        Plain("test_centres.py::test_a_wide_sample_with_an_opaque_inclusion_gets_the_centre_that_its_doubt_names"),
         Plain("test_spoilt_scans.py::test_a_file_whose_flats_lead_a_wide_sample_that_shows_no_pattern_is_refused"),
         Plain("test_guesses.py::test_a_range_with_both_its_ends_is_not_stretched_over_a_scan_that_stopped_early"),
-        Plain("test_science.py::test_a_stack_with_only_tiny_details_is_not_joined_18_slices_off"),
         Plain("test_spoilt_scans.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
         Plain("test_spoilt_scans.py::test_many_flats_among_the_first_projections_do_not_spoil_the_slice"),
         Plain("test_spoilt_scans.py::test_partly_blocked_views_do_not_spoil_the_slice"),
@@ -27,10 +23,6 @@ OPEN_BUGS = {
     ],
     "Publications can get other numbers": [
         Plain("test_copies.py::test_publications_keep_their_numbers_if_the_ledger_is_lost_while_no_store_can_write"),
-    ],
-    "The report can mislead": [
-        Plain("test_science.py::test_a_thin_plate_that_is_longer_than_the_view_is_not_blamed"),
-        Plain("test_science.py::test_sound_flats_in_a_beam_that_has_settled_are_not_doubted"),
     ],
     "Counts of frames can trail by over 2 s": [
         Plain("test_sharing.py::test_a_list_counts_the_frames_of_a_resumed_scan_that_waits_to_be_loaded"),

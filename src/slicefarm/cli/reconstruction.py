@@ -17,7 +17,14 @@ from slicefarm import engine
 from slicefarm.cli.flags import row_range
 from slicefarm.cli.progress import progress_bars
 from slicefarm.cli.reports import printable, tell, warn
-from slicefarm.engine.check import check_scan, listing_frames, refuse_mixed_up_frames, refuse_wrong_angles, report_of
+from slicefarm.engine.check import (
+    check_scan,
+    listing_frames,
+    refuse_mixed_up_frames,
+    refuse_wrong_angles,
+    report_of,
+    weigh_all_rows,
+)
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.flaws import total_flaws
 from slicefarm.model.paths import exists, is_dir, is_file
@@ -68,7 +75,8 @@ class Reconstruction:
             of_later = dict[int, list[str]]()
             later = (image for number in range(1, count) for image in self._volume(number, rows, band, of_later))
             _write(itertools.chain(slices, later), len(rows), self.scan.settings, npy)
-            total, report = total_flaws(flaws), report_of(checks, settings, rows)
+            report = report_of(checks, settings, rows, lambda: weigh_all_rows(settings, source.read_band, rows))
+            total = total_flaws(flaws)
             report = listing_frames(report, total, len(rows))
             made = self._write_recipe(npy, self.scan.settings, rows, search, total, report, by_volume(of_later))
         self._tell(made)

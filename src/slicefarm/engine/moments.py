@@ -6,7 +6,7 @@ mass as well as its centre, while wrong angles and shifts leave the mass alone. 
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -106,6 +106,13 @@ def moments_of(lines: np.ndarray, noise: float, dimness: np.ndarray | None = Non
     )
 
 
+def without_covered_views(moments: Moments, bins: int) -> Moments:
+    """A long plate that covers both edges passes for a weaker beam. But that would leave the mass as it was."""
+    air, whole = moments.edges.min(axis=0), np.quantile(moments.mass, 0.95)
+    is_covered = (2 * moments.mass < whole) & (4 * bins * (air - np.quantile(air, 0.05)) > whole)
+    return replace(moments, contained=moments.contained & ~is_covered)
+
+
 def mass_change(angles_deg: np.ndarray, mass: np.ndarray) -> float:
     """As a share, or 0 if noise explains it. Beam hardening repeats every half turn, and does not count."""
     radians = np.radians(2 * angles_deg)
@@ -140,6 +147,20 @@ def fit_path(angles_deg: np.ndarray, position: np.ndarray) -> Path:
     jitter = min(residual, float(np.diff(left).std()) / math.sqrt(2))
     center, x, y = fitted.tolist()
     return Path(center, x, y, residual, jitter, math.sqrt(abs(inverse[0, 0])))
+
+
+def could_be_a_drift(angles_deg: np.ndarray, position: np.ndarray, within: float, size: float) -> bool:
+    """Whether the path fits `within` so much (RMS), once the picture may creep aside by about `size` during the scan.
+
+    Over half a turn, a large enough creep fits nearly any path. So its size counts against it, as the residual does.
+    """
+    radians, time = np.radians(angles_deg), np.linspace(-1, 1, len(position))
+    creeps = np.polynomial.legendre.legvander(time, 3)[:, 1:] * size / [2, 4, 8]
+    terms = np.c_[np.ones_like(radians), np.cos(radians), np.sin(radians), creeps]
+    scale = within * math.sqrt(len(position))
+    terms, wanted = np.r_[terms / scale, np.eye(6)[3:]], np.r_[position / scale, 0, 0, 0]
+    left = wanted - terms @ np.linalg.lstsq(terms, wanted)[0]
+    return bool(left @ left < 2)
 
 
 def tolerance(mass: np.ndarray, width: float) -> float:

@@ -162,10 +162,13 @@ async def _step(client: AsyncClient, upper: Layer, lower: Layer, lit: Mapping[st
     if as_given:
         return _Step((given, 0.0, 0.0))
     down, is_evident, side, compared = await _fit(client, upper, lower, lit)
-    among = range(round(given) - _REACH - 2, round(given) + _REACH + 3)
-    above = await _reduced(client, upper, range(among.start, among.stop + lower.slices), lit, SIDE)
-    below = await _reduced(client, lower, range(-among.stop, upper.slices - among.start), lit, SIDE)
-    whole = await asyncio.to_thread(WholeOverlap, above, below, down)
+
+    async def overlap_at(offsets: range) -> tuple[WholeOverlap, dict[int, Image]]:
+        above = await _reduced(client, upper, range(offsets.start, offsets.stop + lower.slices), lit, SIDE)
+        below = await _reduced(client, lower, range(-offsets.stop, upper.slices - offsets.start), lit, SIDE)
+        return await asyncio.to_thread(WholeOverlap, above, below, down), below
+
+    whole, below = await overlap_at(among := range(round(given) - _REACH - 2, round(given) + _REACH + 3))
     if await asyncio.to_thread(whole.repeats_between, given, down):
         down = given
     if better := await asyncio.to_thread(whole.better_than, down, among):
@@ -175,7 +178,15 @@ async def _step(client: AsyncClient, upper: Layer, lower: Layer, lit: Mapping[st
         down, is_evident = better.offset if better.is_sure else given, True
     if await asyncio.to_thread(whole.differs_at, down):
         raise _no_match(f"With {pair} at an offset of {down:.1f}, they show different things in their overlap.")
-    is_evident = is_evident and not await asyncio.to_thread(whole.has_unshared_details, down)
+    if await asyncio.to_thread(
+        whole.has_unshared_details, down
+    ):  # That may be harmless, unless they share them elsewhere.
+        everywhere, _ = await overlap_at(among := range(-lower.slices, upper.slices))
+        if (far := await asyncio.to_thread(everywhere.better_than, down, among)) and abs(far.offset - down) > 1:
+            raise _no_match(
+                f"With {pair}, their slices match better at an offset of about {far.offset:.0f} than of {down:.1f}."
+            )
+        is_evident = False
     rows, asides = dict.fromkeys([await asyncio.to_thread(whole.clearest_row, down), *compared]), []
     for row in [row for row in rows if row is not None and row - round(down) in below][: 2 if None in rows else 1]:
         images = await client.slice(upper.scan, row), await client.slice(lower.scan, row - round(down))

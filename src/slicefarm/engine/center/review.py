@@ -41,7 +41,9 @@ class Other(NamedTuple):
 
 
 class Review:
-    def __init__(self, angles_deg: Sequence[float], is_full_turn: bool) -> None:
+    def __init__(self, angles_deg: Sequence[float], is_full_turn: bool, as_in_10: bool = False) -> None:
+        """Release 0.10.0 overruled a full turn's centre more readily, and named fewer rivals."""
+        self._as_in_10 = as_in_10
         turned_deg = [angle - angles_deg[0] for angle in angles_deg]  # So that the directions are in the order of time.
         directions, _ = meeting_directions(turned_deg, _MOST_DIRECTIONS)
         self._opposites = Opposites(turned_deg, directions, 2) if is_full_turn else None
@@ -55,11 +57,12 @@ class Review:
         lines = lines.astype(np.float64)
         if not self._opposites:
             return _by_harmonics(self._angles_deg, lines, center)
-        return _by_all_directions(self._opposites.views(dict(zip(self.frames, lines, strict=True))), center, is_doubted)
+        views = self._opposites.views(dict(zip(self.frames, lines, strict=True)))
+        return _by_all_directions(views, center, is_doubted, self._as_in_10)
 
 
 @np.errstate(all="ignore")
-def _by_all_directions(views: np.ndarray, center: float, is_doubted: bool) -> Other | None:
+def _by_all_directions(views: np.ndarray, center: float, is_doubted: bool, as_in_10: bool) -> Other | None:
     """Another centre, if a full turn's opposite views, (side, direction, column), mirror plainly better about it."""
     _, directions, columns = views.shape
     if directions < _LEAST_DIRECTIONS or columns < _LEAST_COLUMNS:
@@ -68,11 +71,11 @@ def _by_all_directions(views: np.ndarray, center: float, is_doubted: bool) -> Ot
     for steady in (np.ones(directions), np.arange(directions) - (directions - 1) / 2):  # The beam may drift.
         changes = _without(changes, steady)
     blurs = max(4, columns // 40), max(2, columns // 100)
-    others = (_likelier(changes.transpose(0, 2, 1), blur, center, is_doubted) for blur in blurs)
+    others = (_likelier(changes.transpose(0, 2, 1), blur, center, is_doubted, as_in_10) for blur in blurs)
     return max(filter(None, others), key=lambda other: other.wins, default=None)
 
 
-def _likelier(changes: np.ndarray, blur: int, center: float, is_doubted: bool) -> Other | None:
+def _likelier(changes: np.ndarray, blur: int, center: float, is_doubted: bool, as_in_10: bool) -> Other | None:
     _, directions, columns = changes.shape
     rim = 2 * (blur + math.ceil(_RIM * columns))
     pairings = np.arange(rim, 2 * columns - 1 - rim)
@@ -88,7 +91,7 @@ def _likelier(changes: np.ndarray, blur: int, center: float, is_doubted: bool) -
         best += step  # Odds lean towards wide overlaps.
     own, far = np.abs(pairings / 2 - center) <= SURE_WITHIN, np.abs(pairings - pairings[best]) > rim
     is_only, is_wrong = odds[best] > _PLAIN_ODDS + odds[own | far].max(initial=0), own.any() and is_refuted[own].all()
-    if not (0 < best < len(odds) - 1 and (is_only or (is_wrong and odds[best] > _PLAIN_ODDS))):
+    if not (0 < best < len(odds) - 1 and (is_only or (is_wrong and odds[best] > _PLAIN_ODDS and not as_in_10))):
         return None
     beside = misfit.take([best - 4 * blur, best + 4 * blur], mode="clip").min()
     if samples[best] / 2 * (beside - misfit[best]) / allowed[best] < _PLAIN_ODDS:
@@ -107,8 +110,9 @@ def _likelier(changes: np.ndarray, blur: int, center: float, is_doubted: bool) -
         return Other(other, bool(has_details and is_only))
     is_bolder = power[best] / allowed[best] > 2 * (power / allowed)[own].max(initial=1 if is_doubted else 5)
     worse = (misfit / allowed)[own].min() / (least / allowed[best]) if own.any() else 1
-    is_better = worse > _CLOSER or (is_bolder and worse > 1 / _CLOSER)
-    return Other(other, bool(is_better and (is_doubted or not own.any()))) if has_details else None
+    is_better = worse > _CLOSER or (is_bolder and (as_in_10 or worse > 1 / _CLOSER))
+    wins = bool(is_better and (is_doubted or not own.any()))
+    return Other(other, wins) if has_details and (wins or not as_in_10) else None
 
 
 def _leaves_noise(views: np.ndarray, pairing: int) -> bool:

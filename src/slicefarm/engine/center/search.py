@@ -35,7 +35,7 @@ from slicefarm.engine.full_turn import check_axis, is_stitched, refuse_if_full_t
 from slicefarm.engine.medians import middle, running_median, scatter
 from slicefarm.engine.opening import longest_run
 from slicefarm.engine.verdicts import GOOD
-from slicefarm.model.engines import AsIn09
+from slicefarm.model.engines import AsIn09, AsIn10
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.scan import BLOCK_ROWS, FrameKind, ScanSettings
 from slicefarm.model.sectors import CENTRED_WITHIN, late_flats, searched_first
@@ -100,7 +100,8 @@ def _in_whole_scan(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     search, lopsided, rival, is_settled = _search(settings, read_band, FEW_DIRECTIONS)
     if settings.is_full_turn and (lopsided or rival is not None or is_stitched(settings, search.center)):
         search, lopsided, rival, is_settled = _search(settings, read_band, MANY_DIRECTIONS)
-    elif rival is not None:  # With air on both sides of the sample, its centre of mass can tell. If not, slices may.
+    elif rival is not None or (search.doubt and not (is_settled or isinstance(settings, AsIn10))):
+        # With air on both sides of the sample, its centre of mass can tell. If not, slices may.
         by_mass, _, rival, _ = _search(settings, read_band, FEW_DIRECTIONS, weigh=True)
         if rival is None and (search.doubt or abs(by_mass.center - search.center) > SURE_WITHIN):
             search = by_mass
@@ -176,31 +177,32 @@ def _search(
     if gap_deg > WIDEST_WEIGHED_GAP_DEG:
         return too_short, 0, None, False
     choices = view_choices(angles_deg, directions, settings.columns)
-    first = _spread_over(range(settings.blocks), FIRST_BLOCKS)
-    more = _spread_over(
+    first = spread_over(range(settings.blocks), FIRST_BLOCKS)
+    more = spread_over(
         sorted(set(range(settings.blocks)) - set(first)), 0 if count else MORE_BLOCKS[settings.is_full_turn]
     )
     seen, shifts = dict[int, _Row](), dict[int, float]()
     rows, turning, by_mass = (dict[int, Match]() for _ in range(3))
     weigh |= (is_short := gap_deg > USUAL_GAP_STEPS * 180 / settings.angles)
-    weighed = _spread_over(range(len(angles_deg)), WEIGHED_FRAMES * weigh)
+    weighed = spread_over(range(len(angles_deg)), WEIGHED_FRAMES * weigh)
     looks, opaque, widely = list[np.ndarray](), list[bool](), EXACT_RESTARTS <= restarts < MOST_RESTARTS
     screened = sorted(probes(len(angles_deg), widely).union(*(choice.frames for choice in choices)))
     frames = sorted({*screened, *weighed})
     by_block, by_row = dict[int, dict[int, _Row]](), dict[int, tuple[Match | None, Match | None]]()
-    may_jump, shaded = not settings.keep_bad_frames and longest_run(settings), dict[int, FlatField]()
+    as_in_10 = isinstance(settings, AsIn10)
+    may_jump, shaded = not (settings.keep_bad_frames or as_in_10) and longest_run(settings), dict[int, FlatField]()
     unblocked = None
 
     def read(blocks: list[int]) -> dict[int, _Row]:
         """Only the reading is shared out. Threads that computed would mostly wait for the interpreter."""
         while some := [block for block in blocks if block not in by_block][:FEW_BLOCKS]:
-            wanted: list[tuple[FrameKind, list[int]]] = [*_exposures(settings).items(), ("projections", frames)]
+            wanted: list[tuple[FrameKind, list[int]]] = [*exposures_of(settings).items(), ("projections", frames)]
             bands = {block: _rows_of(settings, block) for block in some}
             coming = {
                 (kind, k): readers.submit(read_band, kind, numbers, bands[k]) for kind, numbers in wanted for k in some
             }
             fields = {  # All of them first, since the last projections may still be on their way.
-                k: _field_of(settings, {kind: coming.pop((kind, k)).result() for kind, _ in wanted[:-1]}, bands[k])
+                k: field_of(settings, {kind: coming.pop((kind, k)).result() for kind, _ in wanted[:-1]}, bands[k])
                 for k in some
             }
             for block in some:
@@ -223,7 +225,7 @@ def _search(
 
     with ThreadPoolExecutor(READERS) as readers:
         if len(first) == FIRST_BLOCKS and most_directions == FEW_DIRECTIONS and not weigh:
-            few = read(some_first := _spread_over(first, FEW_BLOCKS))
+            few = read(some_first := spread_over(first, FEW_BLOCKS))
             first = some_first if _agree(settings, {row: matches_of(row, own) for row, own in few.items()}) else first
         for blocks in (first, more):
             if len(rows | by_mass) >= ENOUGH_ROWS:
@@ -258,7 +260,11 @@ def _search(
     if rival is not None and turning and rows and rival_of(rows.values()) is None:  # It cannot overrule a clear answer.
         rival = None if uncontradicted(rows, turning, slack) else verdict(list(turning.values()), turning).center
         turning = {}
-    rows, by_mass = rows and (uncontradicted(rows, turning, slack) or turning), uncontradicted(by_mass, turning, slack)
+    if rows or as_in_10:  # Where no view mirrors, what turns may be a shadow on some of them.
+        rows, by_mass = (
+            rows and (uncontradicted(rows, turning, slack) or turning),
+            uncontradicted(by_mass, turning, slack),
+        )
     nothing = no_verdict(settings.columns, "no row shows a sample that looks the same from opposite sides")
     if is_weighed := 2 * len(by_mass) > len(rows):
         search = verdict(list(by_mass.values()), by_mass)
@@ -293,6 +299,10 @@ def _search(
     if is_vague and not (search.doubt or isinstance(settings, AsIn09)):
         reason = "it rests on the centre of mass, which strays from its path"
         search = found(search.center, reason, search.spread, search.by_row)
+    is_drawn = is_short and rows and 2 * statistics.median(one.error for one in rows.values()) > SURE_WITHIN
+    if is_drawn and not (search.doubt or is_weighed or as_in_10):  # Then all rows err alike.
+        reason = "the half turn stops short, and the sample shows little sharp detail above the noise"
+        search = found(search.center, reason, search.spread, search.by_row)
     is_open = rival is not None and not (is_short or settings.is_full_turn)
     if is_open and (center := by_outline(together, search.center)):
         search = found(center, f"the sample's outline gives it, and its details also match about {search.center:.1f}")
@@ -306,7 +316,8 @@ def _search(
             return unblocked
     lopsided = _lopsidedness(together.views[choices[-1]][..., together.lit.start : together.lit.stop])
     is_clear = turns_clearly and rival is None and not (search.doubt or settings.is_full_turn or any(opaque))
-    return search, lopsided, rival, is_clear or (search is nothing and len(seen) > FIRST_BLOCKS)
+    is_empty = search is nothing and len(seen) > FIRST_BLOCKS and (not turning or as_in_10)
+    return search, lopsided, rival, is_clear or is_empty
 
 
 def _left_out(
@@ -315,7 +326,7 @@ def _left_out(
     """Those of the first `count` projections that most lit rows of this block leave out of their sums for a jump, if
     the search has `used` any of them. That takes all projections, so it first looks at some."""
     rows, frames = _rows_of(settings, block), list(range(count))
-    some = sorted({*used, *_spread_over(frames, MOST_FRAMES)})
+    some = sorted({*used, *spread_over(frames, MOST_FRAMES)})
     if not may_be_blocked(field.logarithms(read_band("projections", some, rows))):
         return ()
     pieces = (read_band("projections", frames[first:][:JUDGED_AT_ONCE], rows) for first in frames[::JUDGED_AT_ONCE])
@@ -342,8 +353,8 @@ def _by_slices(settings: ScanSettings, read_band: ReadBand, search: CenterSearch
     """Another centre, if that gives a plainly sharper slice of a row that agreed with the search's."""
     row = min(search.by_row, key=lambda row: (abs(search.by_row[row] - search.center), row))
     rows = _rows_of(settings, row // BLOCK_ROWS)
-    stacks = {kind: read_band(kind, numbers, rows) for kind, numbers in _exposures(settings).items()}
-    field, frames = _field_of(settings, stacks, rows), _spread_over(range(settings.angles), MOST_PROJECTIONS)
+    stacks = {kind: read_band(kind, numbers, rows) for kind, numbers in exposures_of(settings).items()}
+    field, frames = field_of(settings, stacks, rows), spread_over(range(settings.angles), MOST_PROJECTIONS)
     beams, own = field.beams(), row - rows.start
     near = [k for k in range(len(rows)) if k == own or (abs(k - own) <= 1 and beams[k] >= beams[own] / 2)]
     lines = []
@@ -364,9 +375,9 @@ def _reviewed(
     angles_deg = settings.angles_deg[: count or None]
     by_row = search.by_row or {settings.rows // 2: search.center}
     rows = _rows_of(settings, min(by_row, key=lambda row: (abs(by_row[row] - search.center), row)) // BLOCK_ROWS)
-    review = Review(angles_deg, settings.is_full_turn)
-    field = _field_of(
-        settings, {kind: read_band(kind, some, rows) for kind, some in _exposures(settings).items()}, rows
+    review = Review(angles_deg, settings.is_full_turn, isinstance(settings, AsIn10))
+    field = field_of(
+        settings, {kind: read_band(kind, some, rows) for kind, some in exposures_of(settings).items()}, rows
     )
     group, lit = _lit_part(field, np.arange(len(rows)))
     logarithms = field.logarithms(read_band("projections", review.frames, rows))[:, group, lit.start : lit.stop]
@@ -378,7 +389,7 @@ def _reviewed(
 
 
 def _by_outlines(settings: ScanSettings, read_band: ReadBand, first: CenterSearch, count: int) -> Other | None:
-    """Another centre, if a search that ignores the inside of what is opaque is sure of it. It overrules none.
+    """Another centre, if a search that ignores the inside of what is opaque is sure of it. In half a turn it wins.
 
     Views that lack the opaque part may pass for flats. So in a second try, every frame is kept."""
     directions = MANY_DIRECTIONS if settings.is_full_turn else FEW_DIRECTIONS
@@ -386,10 +397,8 @@ def _by_outlines(settings: ScanSettings, read_band: ReadBand, first: CenterSearc
         search, _, rival, _ = _search(own, read_band, directions, count=count, tame=True)
         if not search.doubt and rival is None:
             is_inner = NEAR_EDGE < search.center / settings.columns < 1 - NEAR_EDGE
-            is_only = _found_nothing(settings, first)
-            return (
-                Other(search.center, is_only) if is_inner and abs(search.center - first.center) > SURE_WITHIN else None
-            )
+            wins = _found_nothing(settings, first) or not (settings.is_full_turn or isinstance(settings, AsIn10))
+            return Other(search.center, wins) if is_inner and abs(search.center - first.center) > SURE_WITHIN else None
     return None
 
 
@@ -413,13 +422,13 @@ def _rows_of(settings: ScanSettings, block: int) -> range:
     return range(settings.rows)[block * BLOCK_ROWS :][:BLOCK_ROWS]
 
 
-def _exposures(settings: ScanSettings) -> dict[FrameKind, list[int]]:
+def exposures_of(settings: ScanSettings) -> dict[FrameKind, list[int]]:
     """It does without the closing flats, and so can begin before them."""
     counts = {"darks": settings.darks, "flats": settings.flats - late_flats(settings)}
-    return {kind: _spread_over(range(counts[kind]), most) for kind, most in MOST_EXPOSURES.items() if counts[kind]}
+    return {kind: spread_over(range(counts[kind]), most) for kind, most in MOST_EXPOSURES.items() if counts[kind]}
 
 
-def _field_of(settings: ScanSettings, stacks: dict[FrameKind, np.ndarray], rows: range) -> FlatField:
+def field_of(settings: ScanSettings, stacks: dict[FrameKind, np.ndarray], rows: range) -> FlatField:
     references = no_references(len(rows), settings.columns)
     for kind in filter(settings.count, references):
         references[kind].append(stacks[kind])
@@ -492,6 +501,6 @@ def _mean(arrays: Iterable[np.ndarray]) -> np.ndarray:
     return np.asarray(functools.reduce(np.add, terms) / len(terms))
 
 
-def _spread_over(items: Sequence[int], most: int) -> list[int]:
+def spread_over(items: Sequence[int], most: int) -> list[int]:
     count = min(most, len(items))
     return [items[(2 * index + 1) * len(items) // (2 * count)] for index in range(count)]

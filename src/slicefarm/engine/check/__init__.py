@@ -6,7 +6,7 @@ Each row is examined alone (`rows.examine`), wherever its frames are, and `repor
 from slicefarm.engine.check.report import listing_frames, refuse_mixed_up_frames, refuse_wrong_angles, report_of
 from slicefarm.engine.check.rows import examine
 from slicefarm.engine.check.sinogram import Sinogram
-from slicefarm.engine.check.whole import check_scan, supported_angles
+from slicefarm.engine.check.whole import check_scan, supported_angles, weigh_all_rows
 
 __all__ = [
     "Sinogram",
@@ -17,4 +17,5 @@ __all__ = [
     "refuse_wrong_angles",
     "report_of",
     "supported_angles",
+    "weigh_all_rows",
 ]

@@ -21,7 +21,7 @@ from slicefarm.model.selection import numbers_of, runs_of
 
 _PARTS, _END_VIEWS = 24, 8
 _LEAST_SHADOW, _SIGMAS, _GROWTH, _LEAST_GHOST = 0.005, 4, 3, 0.05
-_STRETCHES, _BY_CHANCE = 30, 1.7
+_STRETCHES, _BY_CHANCE, _STEADY, _AS_BRIGHT = 30, 1.7, 2.5, 2.5
 _BROAD = 3
 """A faint shadow stands out from the noise only in the means of so many parts."""
 _PLAINER, _NO_BEAM = 16, 2
@@ -122,12 +122,16 @@ def _is_like_a_view(flats: np.ndarray, views: np.ndarray, noise: float) -> bool:
     """Whether they equal some view, to within the noise. The sample may have stood at any angle for them.
 
     Flats in a beam that has changed hold its new pattern, as all views do, but they lack the sample's shadow.
+    If the views are all alike, that shadow may show only in their brightness, so that must be equal too.
     """
     run = max(1, len(views) // _STRETCHES)
-    stretches, free = sliding_window_view(levelled(views), run, axis=0).mean(axis=2), views.shape[1] - 2
-    apart = np.square(stretches - levelled(flats).mean(axis=0)).sum(axis=1).min()
-    turning = np.square(stretches - stretches.mean(axis=0)).sum(axis=1).mean()
-    return bool(apart < turning / 4 + _BY_CHANCE * free * noise * (1 / len(flats) + 1 / run))
+    stretches = sliding_window_view(views, run, axis=0).mean(axis=2)
+    of_noise = (views.shape[1] - 2) * noise * (1 / len(flats) + 1 / run)
+    apart = np.square(levelled(stretches - flats.mean(axis=0))).sum(axis=1).min()
+    is_steady = stretches.var(axis=0).sum() < _STEADY * of_noise
+    if is_steady and abs(views.mean() - flats.mean()) > _AS_BRIGHT * math.sqrt(noise / flats.size):
+        return False
+    return bool(apart < levelled(stretches).var(axis=0).sum() / 4 + _BY_CHANCE * of_noise)
 
 
 def ends_like_the_flats(lines: np.ndarray) -> bool | None:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from slicefarm.engine.moments import Moments, fit_path, noise_of
+from slicefarm.engine.moments import Moments, fit_path, moments_of, noise_of
 from slicefarm.model.report import PARTNER_ROWS, RowCheck, Weight
 
 _LEAST_SEEN, _LEAST_SHARE = 8, 0.1
@@ -15,6 +15,7 @@ _FAINT, _CUT = 0.02, 0.1
 """Of the peak. Less than the first is air, and the sample crosses an edge that is darker than air by the second."""
 _LEAST_MOVE = 1.0
 """In pixels."""
+_ENOUGH_ROWS = 3
 _LEAN_DEG = 0.5, 15
 _ASLANT_ROWS = 2
 _LEAST_SWAY = 0.002
@@ -76,7 +77,7 @@ class Move(NamedTuple):
 
     x: float
     y: float
-    is_lower_bound: bool
+    is_lower_bound: bool = False
 
     def advice(self, pixel_size_um: float | None) -> Iterator[str]:
         def told(pixels: float) -> str:
@@ -96,6 +97,21 @@ def move_of(exact: list[tuple[float, float]], least: list[tuple[float, float]]) 
         return None
     x, y = map(statistics.fmean, zip(*offsets, strict=True))
     return Move(-x, -y, bool(least))
+
+
+def stand_for_all(offsets: list[tuple[float, float]], rows: int) -> bool:
+    """Whether these of so many checked rows tell where the whole sample is. Among loose grains, each has its own."""
+    if len(offsets) < min(_ENOUGH_ROWS, rows):
+        return False
+    return len(offsets) < 2 or math.sqrt(np.var(offsets, axis=0, ddof=1).sum() / len(offsets)) < _LEAST_MOVE * 2 / 3
+
+
+def move_by_mass(angles_deg: np.ndarray, lines: np.ndarray) -> Move | None:
+    """From the sums of all rows, (projection, column), if the sample stays in view and follows the angles."""
+    if not (moments := moments_of(lines, noise_of(lines))) or moments.contained.mean() < 0.9:
+        return None
+    path = fit_path(angles_deg[moments.contained], moments.position[moments.contained])
+    return Move(-path.x, -path.y) if path.leverage * path.residual < 2 * _LEAST_MOVE else None
 
 
 def lean_of(checks: Collection[RowCheck], sigmas: float, size: int) -> float | None:

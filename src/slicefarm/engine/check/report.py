@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import Counter
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -15,7 +15,7 @@ from slicefarm.engine.check.mixups import (
     flats_with_the_sample,
     perhaps_without_beam,
 )
-from slicefarm.engine.check.placing import by_height, is_aslant, lean_of, move_of
+from slicefarm.engine.check.placing import Move, by_height, is_aslant, lean_of, move_of, stand_for_all
 from slicefarm.engine.flat_field import least_beam
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Flaws, Origin
@@ -116,6 +116,10 @@ _ALL_SHADED = (
     "Every flat seems to show the sample: the first or the last projection equals them, and the others are brighter "
     "in places. Values are then wrong. Look at the flats, and take others with --flats-from if the sample is in them."
 )
+_OF_SOME_ROWS = (
+    "The move centres only what the checked rows show. They differ, or few have the sample, so the whole of it may "
+    "need another move."
+)
 _NEEDS_VARIATION: set[Symptom] = {"short_arc", "scale", "disorder", "off_path", "jump", "unmirrored"}
 
 
@@ -128,8 +132,15 @@ class _Line(NamedTuple):
     slope_error: float
 
 
-def report_of(checks: Collection[RowCheck], settings: ScanSettings, slices: range | None = None) -> Report:
-    """For the settings that the slices are made with. The checks count from the first of `slices`."""
+def report_of(
+    checks: Collection[RowCheck],
+    settings: ScanSettings,
+    slices: range | None = None,
+    weigh_all_rows: Callable[[], Move | None] = lambda: None,
+) -> Report:
+    """For the settings that the slices are made with. The checks count from the first of `slices`.
+
+    All rows are weighed only if the checked ones cannot tell where the sample is."""
     slices, pixel_size_um = slices or range(settings.slices), settings.pixel_size_um
     rows_checked, projections = sorted(c.row for c in checks), min((c.projections for c in checks), default=0)
     lit, partners = _lit(checks), partner_rows(len(slices))
@@ -148,6 +159,10 @@ def report_of(checks: Collection[RowCheck], settings: ScanSettings, slices: rang
     center, tilt_deg, of_axis = _axis(checks, settings, slices) if sound else (None, None, [])
     offsets = [check.offset for check in checks if check.offset and check.by_mass and _is_known(check.by_mass)]
     move = move_of(offsets, [check.least_offset for check in checks if check.least_offset]) if sound else None
+    notes, overflows = list(_notes(checks, sound)), any(check.is_wide or check.least_offset for check in checks)
+    if sound and not overflows and not stand_for_all(offsets, len(checks)):
+        of_all = weigh_all_rows()
+        move, notes = of_all or move, notes + [_OF_SOME_ROWS] * bool(move and not of_all)
     if lean_deg := lean_deg if sound else None:
         detail = f"The axis leans by about {lean_deg:+.1f} degrees along the beam, so parts of the sample rise and fall"
         of_axis.append(Finding("lean", f"{detail} as it turns, and are blurred. Correct the stage's pitch."))
@@ -172,7 +187,7 @@ def report_of(checks: Collection[RowCheck], settings: ScanSettings, slices: rang
         move_is_lower_bound=bool(move and move.is_lower_bound),
         advice=list(move.advice(pixel_size_um)) if move else [],
         findings=findings + of_axis,
-        notes=list(_notes(checks, sound)),
+        notes=notes,
         rows=rows_checked,
         projections=projections,
     )

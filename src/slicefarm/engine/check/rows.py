@@ -21,12 +21,14 @@ from slicefarm.engine.medians import running_median
 from slicefarm.engine.moments import (
     Moments,
     best_scale,
+    could_be_a_drift,
     fit_path,
     fit_stretch,
     mass_change,
     moments_of,
     noise_of,
     tolerance,
+    without_covered_views,
 )
 from slicefarm.engine.outliers import without_outliers
 from slicefarm.model.report import Estimate, RowCheck, Symptom
@@ -39,6 +41,8 @@ LEAST_PROJECTIONS, LEAST_COLUMNS = 16, 24
 _MOST_RUNS, _MOSTLY_LIT = 100, 0.97
 _LEAST_RESIDUAL = 0.35
 """In columns. Good stages stay below it."""
+_ORDINARY_DRIFT = 0.07
+"""Of the width. A stage or a source may creep by so much, so whatever that explains refuses no file."""
 _LEAST_JOLT, _SHOULDER = 2, 0.25
 _SLIGHTLY, _PLAINLY = 0.04, 0.15
 """Shares of the variation by which opposite views fail to mirror. The first is for a wide sample."""
@@ -113,6 +117,7 @@ def _by_views(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None) 
     if not views.has_sample:
         return replace(plain, blocked=runs)
     moments = moments_of(lines, noise_of(lines), sinogram.dimness)
+    moments = moments and without_covered_views(moments, lines.shape[1])
     by_mass = offset = by_mirror = by_turning = None
     still = False
     contained = moments and moments.contained.mean() > 0.9 and moments.contained.sum() >= LEAST_PROJECTIONS
@@ -149,9 +154,10 @@ def _by_views(sinogram: Sinogram, row: int, angles_deg: Sequence[float] | None) 
     is_mirrored = views.has_mirrored_details(_LEAST_OVERLAP) if is_plain else None
     is_centred = not settings.is_full_turn if center is None else abs(center / settings.columns - 0.5) < NEAR_MIDDLE
     if is_plain and is_centred and is_mirrored is not False and settings.slices >= _ROWS_FOR_GRAIN:
-        if (by_grain := views.has_mirrored_grain()) and is_mirrored and _edge_on(lines).any():
-            symptoms.pop("unmirrored", None)  # A long plate changes more in one step than the coarser test allows.
-        is_mirrored = is_mirrored if by_grain is None else by_grain
+        if is_mirrored and _edge_on(lines).any():
+            symptoms.pop("unmirrored", None)  # A long plate changes more in one step than the other tests allow.
+        elif (by_grain := views.has_mirrored_grain()) is not None:
+            is_mirrored = by_grain
     if is_mirrored is False and not (symptoms or by_mirror or by_turning):
         symptoms["unmirrored"] = 1
     if center is None and settings.is_full_turn and sinogram.projections < settings.angles:
@@ -338,7 +344,9 @@ def _judge_moments(
         if symptoms:  # The centre of a changing mass says nothing about the angles.
             return symptoms, None, None
         glides = np.diff(position).std() < path.residual / 3 and np.median(np.abs(np.diff(angles))) > 15
-        if is_scaled:
+        if could_be_a_drift(angles, position, min(allowed, path.residual / 2, residual), _ORDINARY_DRIFT * bins):
+            symptoms["shifts"] = path.residual * size
+        elif is_scaled:
             symptoms["scale"] = factor
         elif path.residual > max(0.04 * bins * (not glides), 0.4 * position.std()):
             symptoms["off_path"] = path.residual * size
@@ -441,7 +449,7 @@ def _judge_opposites(views: Views, arc: float, jumps: bool, aslant: bool, is_wid
     misfit = views.mirror_misfits([views.opposite], overlap)[0]
     rim = views.turning_sharpness * (views.lines.shape[1] / 2 * math.radians(missed.min())) ** 2
     if views.difference(0, int(missed.argmin())) < min(misfit / 3 - views.noise, 0.05 * views.variation + 2 * rim):
-        return {"scale": 2} if misfit > 0.03 * views.variation + 2 * rim else {}
+        return {"scale": 2} if misfit > 0.03 * views.variation + 2 * rim + views.sharpness / 100 else {}
     if aslant:
         return {}
     if (unexplained := (misfit - 3 * views.noise - 2 * rim - views.drift**2) / views.variation) < 0.01:

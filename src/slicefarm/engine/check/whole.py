@@ -6,10 +6,13 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
+from slicefarm.engine.center.search import exposures_of, field_of, spread_over
+from slicefarm.engine.check.placing import Move, move_by_mass
 from slicefarm.engine.check.report import report_of
-from slicefarm.engine.check.rows import examine
+from slicefarm.engine.check.rows import LEAST_COLUMNS, LEAST_PROJECTIONS, examine
 from slicefarm.engine.check.sinogram import Sinogram
 from slicefarm.engine.chosen import ReadBand, reading_chosen
+from slicefarm.engine.flat_field import least_beam
 from slicefarm.model.report import MOVING, RowCheck, checked_rows
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 
@@ -26,6 +29,20 @@ def check_scan(
     `packed` says that one row of a frame costs as much as all of them, as in a compressed file.
     """
     return [examine(sinogram, row) for row, sinogram in _read(settings, read_band, rows, packed).items()]
+
+
+def weigh_all_rows(settings: ScanSettings, read_band: ReadBand, slices: range | None = None) -> Move | None:
+    """What centres the sample, by every row of a few projections."""
+    rows = range(settings.rows) if slices is None else range(slices.start * settings.bin, slices.stop * settings.bin)
+    settings, read_band = settings.chosen, reading_chosen(settings, read_band)
+    if settings.angles < LEAST_PROJECTIONS or settings.columns < LEAST_COLUMNS:
+        return None
+    stacks = {kind: read_band(kind, some, rows) for kind, some in exposures_of(settings).items()}
+    field, frames = field_of(settings, stacks, rows), spread_over(range(settings.angles), LEAST_PROJECTIONS)
+    lit = field.beams() >= least_beam(field.beams().tolist())
+    lines = [-field.logarithms(read_band("projections", [frame], rows))[0, lit].mean(axis=0) for frame in frames]
+    with np.errstate(all="ignore"):
+        return move_by_mass(np.take(settings.angles_deg, frames), np.array(lines))
 
 
 def supported_angles(

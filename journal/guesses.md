@@ -51,7 +51,8 @@ So each rule was switched by itself.
 **Not solved.** Half a turn of a wide, perfectly even laminate in a beam that tilts is still half a period off, with a doubt. Neither candidate is right, and no measure of sharpness prefers the truth in such scans: [the frames fit both](limits-of-the-inputs.md#the-centre-in-a-beam-that-tilts).
 Refusing doubted centres would stop 229 right ones to catch 102. Its test is still expected to fail.
 
-**Cost.** An ordinary scan takes none of the new paths. For 3,000 projections of 2,048 columns the search reads the same 13.8 MB. 
+**Cost.** An ordinary scan takes none of the new paths. For 3,000 projections of 2,048 columns the search reads the same 13.8 MB. The look for blocked views made it take 182 ms of CPU, against 168 for `fourier-9`.
+That look now takes only 256 of the columns, and the two take 168 and 162 ms, as medians of 40 alternating runs on a busy machine.
 
 ### Bytes
 

@@ -112,7 +112,8 @@ def test_the_centre_of_two_sheets_is_right_or_doubted(view, seed):
 
 
 def test_a_bolder_match_that_fits_worse_overrules_no_right_centre():
-    assert error_of(scan := periodic.random_scan(periodic.layers, "half acquisition", 9006)) < 0.5
+    scan = periodic.random_scan(periodic.layers, "half acquisition", 9006)
+    assert error_of(scan) < 0.5
     with pytest.raises(Problem, match="cannot be stitched"):  # As in release 0.10.0.
         find_center(for_engine("fourier-9", scan.settings), scan.read_band)
 

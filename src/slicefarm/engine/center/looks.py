@@ -13,7 +13,7 @@ _DIMMER, _PLAINER, _MOST_PROBES = round(FIXED_ONE * math.log(5)), 5, 48
 _TYPICAL_SHARES = 0.146, 0.309, 0.472, 0.691, 0.882
 """Of the scan. They are uneven, so that bad frames at regular intervals cannot hit them all."""
 _OPAQUE, _DEEPEST, _LEAST_OPAQUE_SHARE = 6, 2, 0.002
-_END_PARTS, _SHADE = 3, 0.5
+_END_PARTS, _SHADE, _ENOUGH_COLUMNS = 3, 0.5, 256
 
 
 def probes(count: int, widely: bool = False) -> set[int]:
@@ -44,7 +44,8 @@ def may_be_blocked(lines: np.ndarray) -> bool:
     """
     if lines.shape[2] < LINE_PARTS:
         return False
-    steps = np.stack([rises := np.diff(part_means(lines), axis=0), -rises])
+    some = lines[..., :: max(1, lines.shape[2] // _ENOUGH_COLUMNS)]
+    steps = np.stack([rises := np.diff(part_means(some), axis=0), -rises])
     ends = np.maximum(steps[..., :_END_PARTS].min(axis=-1), steps[..., -_END_PARTS:].min(axis=-1))
     return bool((ends > _SHADE + steps.min(axis=-1).clip(0)).any())  # A beam that drops dims every part.
 

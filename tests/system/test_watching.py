@@ -336,7 +336,8 @@ def test_a_folder_that_is_renamed_while_it_is_followed_leaves_no_stalled_scan(wa
     with contextlib.closing(writers.tiffs(draft := watch.folder / "r.tmp")) as writer:
         list(itertools.islice(writer, 12))
         with watch.running(*flags):
-            eventually(lambda: (draft / "rock_darks_0.tif").touch() or watch.saved("r.tmp"), patience_s=120)
+            # It must not go quiet meanwhile. Touching any file but the newest would look like a retake.
+            eventually(lambda: (draft / "rock_projections_7.tif").touch() or watch.saved("r.tmp"), patience_s=120)
             list(writer)
             draft.rename(watch.folder / "r")
             eventually(lambda: watch.scans() == {"r.tmp": "cancelled", "r": "complete"})

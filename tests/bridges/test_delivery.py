@@ -313,7 +313,7 @@ def test_half_a_scan_on_another_cluster_is_not_called_saved(farm, start_farm, br
     assert "7 of 16 frames are lost. These went to another cluster" in bridge.log
 
 
-@pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"])
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.10.0"])
 def test_a_spool_of_an_earlier_release_is_delivered_whole(farm, bridges, release):
     """`write_spool.py` made it. Every pixel of frame n of its 16 is 1000 + n."""
     zipfile.ZipFile(Path(__file__).with_name(f"spool-{release}.zip")).extractall(bridges.spool)
@@ -339,7 +339,7 @@ async def test_a_scan_that_an_earlier_release_began_without_naming_its_acquisiti
             raise Problem(403, "forbidden", "The bridge ends here.")
         await real_put(self, scan, kind, index, packed)
 
-    fixture = zipfile.ZipFile(Path(__file__).with_name("spool-0.8.0.zip"))
+    fixture = zipfile.ZipFile(Path(__file__).with_name("spool-0.10.0.zip"))
     fixture.extractall(bridges.spool)
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(AsyncClient, "open", open_unnamed)

@@ -30,7 +30,7 @@ _CUT_ONE_LINK = ("pair", "cut_then_kill")
 """With a coordinator and a store at each end, both stores are unheard, but the leader loses only one."""
 _LEAVE_A_STORE_RUNNING = ("clock", "full_shared", *_CUTS)
 _LEAVE_A_DISK_ALONE = ("clock", "pause", "silent_rack", "slow", *_CUTS)
-_SIDECARS = ("declaration/", "winners/", "listed/")
+_SIDECARS = ("declaration/", "winners/", "offers/", "listed/")
 """No scan of the checker has measured angles."""
 
 
@@ -96,7 +96,7 @@ def drained_store_can_go(history: History) -> Iterator[str]:
 
 
 def rollback_removes_nothing(history: History) -> Iterator[str]:
-    """Only frames may be added, with their scan's declaration: without a ledger nobody can tell that they lost."""
+    """Only frames may be added, with their offers and declaration: without a ledger nobody can tell that they lost."""
     latest = history.all(Audit)[-1:]
     audited = {copy for audit in latest for copy in audit.copies}
     for remains in history.all(Remains):
@@ -106,7 +106,7 @@ def rollback_removes_nothing(history: History) -> Iterator[str]:
         frames = {copy for copy in added if copy.file.startswith(FRAME_KINDS)}
         contested = {copy.folder for copy in frames}
         for copy in added - frames:
-            if not (copy.file.startswith("declaration.0.") and copy.folder in contested):
+            if not (copy.file.startswith(("declaration.0.", "offers.")) and copy.folder in contested):
                 yield f"{copy} was made after the ledger went back"
         for folder in (folder for audit in latest for folder in audit.archive):
             if folder not in remains.archive:

@@ -70,7 +70,10 @@ GOOD = {
         COPIES, a=Remains(copies=[*COPIES, Copy("c", "id", "flats.0.x", "x")])
     ),
     "so does its declaration": audited(
-        COPIES, a=Remains(copies=[*COPIES, *(Copy("c", "id", it, "x") for it in ("flats.0.x", "declaration.0.x"))])
+        COPIES,
+        a=Remains(
+            copies=[*COPIES, *(Copy("c", "id", it, "x") for it in ("flats.0.x", "declaration.0.x", "offers.7.x"))]
+        ),
     ),
     "an outage takes a moment to show": good(a=fault("kill", 28, 33), b=call(31, "cluster", health="ok"), c=PROBE),
     "a quick takeover": good(a=fault("kill", 28, 33), b=Fetch(start_s=28, end_s=32), c=PROBE),

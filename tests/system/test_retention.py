@@ -28,8 +28,8 @@ def blobs_on(farm, *names):
 
 
 def but_winners(copies):
-    """A running scan gets lists of winners by chance, whenever a slow or killed store may have cost a receipt."""
-    return [copy for copy in copies if not copy.name.startswith("winners.")]
+    """By chance, a running scan also gets lists of winners, offers, and a declaration that has its acquisition."""
+    return [copy for copy in copies if not copy.name.startswith(("winners.", "offers.", "declaration.1."))]
 
 
 def archive(farm, scan):

@@ -66,3 +66,28 @@ This is also why a rule of the search could not be deleted yet, even if it were 
 See the entries on [a drift](bug-drift-blamed-on-the-angles.md), [loose grains](bug-centring-loose-grains.md), and [plates, flats and stacks](bug-plates-flats-and-far-heights.md).
 
 Of the 15 sound scans that are still blamed, 6 are faint samples in a settled beam that get `motion`, since their halves seem to mirror. That test names 4 of 20 full turns that were declared as half, and refuses nothing, so it stays.
+
+Twelve of the check's rules were switched off in turn. None does more harm than good, so none was removed.
+
+| Without | Sound scans blamed | Faults with no finding |
+|---|---|---|
+| The tests of order | 6 fewer | 18 more |
+| The mirrored grain | 2 fewer | 3 more |
+| The shadow's width | The same | 5 more |
+| Details that move between turns, or jumps behind a dense sample | The same | 1 more each |
+| Halves that must shift together | 2 more | The same |
+| Six others, such as the agreement of rows on a scale | The same | The same |
+
+Those six were each added for a reported fault of a kind that the set may lack. They are the first to try if the check is to shrink.
+
+## With other seeds
+
+These were run with `--first-seed 1000`. Only the two doubts above had been judged on them.
+
+| Scans | Outcome |
+|---|---|
+| 1,094 searches | 770 right, 208 right but doubted, 113 wrong and doubted, 3 refused, and none wrong with no doubt |
+| 120 drifting axes | None refused. 16 have no finding |
+| 200 settled beams, and 60 plates | No flats are doubted. 9 and 2 get another false finding |
+| 50 scans of grains | All moves are right |
+| 120 stacks | 72 right, 33 refused, 13 as given, and 2 moved to about 4 slices from the truth |

@@ -45,6 +45,7 @@ showed, its cause, its fix and its test.
 ## The coordinator and the ledger
 
 - [coordinator](coordinator.md): How the coordinator stays right through pauses and takeovers.
+- [sick-nodes](sick-nodes.md): Stores and leaders that run, but are cut off from those that they work with.
 - [cluster-version](cluster-version.md): One handshake, and the number that lets releases mix.
 - [busy-coordinator](busy-coordinator.md): Keeping a coordinator answering, whatever clients do.
 - [read-lease](read-lease.md): Serving a published slice without a ledger write.

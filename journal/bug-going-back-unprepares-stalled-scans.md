@@ -26,6 +26,8 @@ The last row is not waited for if no store takes the sidecar, since a frame's ow
 - A disk that was replaced under its old name changed no holder, so its frames were not described. Now they are, after each round of copies.
 - A frame that was retaken between a restore and `rebuild` left a winner whose pixels were then dropped, and a second rebuild left out the retake. A winner that no store has now gives way to one that is there, or to a frame with a receipt.
 
+**After 0.10.0.** That release still set the mark too early, and its stores refuse each other's receipts. So second receipts wait for cluster version 8, and the mark is a new field, `is_prepared`, which only that version sets.
+
 **Cost.** About 60 bytes a frame, on two stores, at a scan's first stall and whenever the frames of an unfinished scan move. Before `finalize`, that is at each stall, and each takeover loads every stalled scan.
 
 **Tests.** The last four in `tests/coordinator/test_rebuilding.py`, `test_frames_that_are_copied_to_a_replaced_disk_are_described_anew`, `test_publications_that_0_9_0_gave_of_an_unfinished_series_outlast_the_ledger` and

@@ -8,5 +8,6 @@ Such a scan takes the new engine at the first tick after it resumes. If its cent
 **Wrong guess.** The wider kernel for late centres was suspected. This scan has too few angles to use either kernel, and 0.9.0 gives the same bytes.
 
 **Fix.** The leader applies a found centre to the settings as acquired, as workers do. The script had failed in three of four runs, and then passed four of four.
+Later, six such scans of 0.6.0 and six of 0.7.0 were finished with `fourier-10`, and each had its recipe's bytes.
 
 **Test.** `test_its_recipe_has_the_guess_of_its_workers_if_the_centre_came_before_the_new_engine`.

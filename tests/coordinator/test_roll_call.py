@@ -42,6 +42,11 @@ async def test_a_standby_counts_only_if_its_configuration_has_each_running_store
         calling.cancel()
 
 
+async def test_a_coordinator_whose_disk_hangs_could_not_lead():
+    standby = RollCaller(config(), config().coordinators[0].name, None, time.monotonic, disk_hangs=lambda: True)
+    assert not msgspec.msgpack.decode((await standby.route().handler(None)).body)["could_lead"]
+
+
 async def test_a_standby_whose_certificate_has_expired_could_not_lead(monkeypatch):
     standby = RollCaller(config(), config().coordinators[0].name, None, time.monotonic)
     for expired in (False, True):
@@ -56,7 +61,9 @@ async def test_a_leader_whose_certificate_has_expired_steps_down_only_for_a_soun
     farm, ticks = Stage().farm, asyncio.Queue()
     farm.roll_called(RollCall("leader", could_lead))
     farm.time_passed = ticks.put_nowait
-    clock = asyncio.create_task(Term(farm, SimpleNamespace(probably_leads=True), None, None, 0).keep_time())
+    clock = asyncio.create_task(
+        Term(farm, SimpleNamespace(probably_leads=True, take_appeal=lambda: None), None, None, 0).keep_time()
+    )
     await asyncio.wait_for(ticks.get(), 20)
     assert (clock.done() and isinstance(clock.exception(), IsolatedError)) == steps_down
     clock.cancel()

@@ -71,3 +71,25 @@ async def test_one_of_a_crowd_greets_only_a_few_of_many_peers_and_blames_no_othe
     greeting.cancel()
     asked = {call.args[0] for call in greet.call_args_list}
     assert len(asked) == greeted and greeter.reached == greeter.answering == set(names) - asked
+
+
+@pytest.mark.parametrize("fate", ["silent", "slow", "refusing"])
+async def test_only_a_peer_that_falls_silent_under_a_request_is_shunned_and_only_until_it_answers(fate):
+    async def greet(_):
+        if now == "silent":
+            await asyncio.sleep(2)
+            raise unavailable("No answer.") from TimeoutError()
+        if now == "refusing":
+            raise unavailable("Connection refused.")
+
+    now, greeter = "sound", Greeter(["s0"], greet)
+    greeting = asyncio.create_task(greeter.keep_greeting(Membership([]), lambda: ["s0"], every_s=600))
+    await asyncio.sleep(1)
+    now = fate
+    greeter.expect_answer("s0")
+    await asyncio.sleep(2.6)
+    assert greeter.unreached == ({"s0"} if fate == "silent" else set())
+    now = "sound"
+    await asyncio.sleep(4)
+    assert not greeter.unreached and greeter.answering == greeter.reached == {"s0"}
+    greeting.cancel()

@@ -39,6 +39,11 @@ from tests.store.test_disk import BLOB, NAME, blobs_of, held, restarted
 from tests.waiting import eventually
 
 
+def with_partners():
+    """A writer."""
+    return MagicMock(partners=Mock(trouble=""))
+
+
 @pytest.fixture
 def reports():
     return []
@@ -224,7 +229,7 @@ async def test_a_store_falls_silent_while_its_disk_answers_neither_writes_nor_re
 
     with ThreadPoolExecutor(2) as threads, contextlib.ExitStack() as stack:
         stack.callback(answers.set)
-        reporting = keep_reporting(node, 1, leader, MagicMock(), Outbox(), disk, MagicMock(), Tally(), Mock())
+        reporting = keep_reporting(node, 1, leader, MagicMock(), Outbox(), disk, with_partners(), Tally(), Mock())
         for loop in (reporting, disk.pulse.run(threads, stamp)):
             stack.callback(asyncio.create_task(loop).cancel)
         await until(lambda: writes)
@@ -311,7 +316,7 @@ async def test_an_idle_store_reports_trouble_for_as_long_as_it_cannot_reach_the_
     ledger = Mock(transact=AsyncMock(side_effect=Problem(503, "unavailable", "Cut off.")))
     node = StoreNode(name="s", port=1, data_dir="")
     with contextlib.ExitStack() as stack:
-        reporting = keep_reporting(node, 1, leader, MagicMock(), outbox, disk, MagicMock(), Tally(), Mock())
+        reporting = keep_reporting(node, 1, leader, MagicMock(), outbox, disk, with_partners(), Tally(), Mock())
         for loop in reporting, Ledger.keep_checking_mark(ledger, outbox.note_ledger):
             stack.callback(asyncio.create_task(loop).cancel)
         for trouble in "Cut off.", "":

@@ -38,7 +38,7 @@ from slicefarm.model.messages.probes import Probe, Probed
 from slicefarm.model.segments import outer_id
 from slicefarm.net.calls import handshake_of, pool_of
 from slicefarm.net.connections import Body, size_of
-from slicefarm.net.greeter import Greeter
+from slicefarm.net.greeter import GREETING_S, PADDING, Greeter
 from slicefarm.net.handshake import Handshake
 
 T = TypeVar("T")
@@ -59,9 +59,7 @@ class Stores:
         self.crowded: dict[str, float] = {}
         self.homes: dict[str, list[str]] = {}
         """As in `WorkerOrders`."""
-        self.greeter = Greeter(
-            self.members, lambda store: self._call(store, "/greetings", None, type(None)), self.is_down
-        )
+        self.greeter = Greeter(self.members, self._greet, lambda store: store in self.down)
         """Its greetings also keep connections open, or every node would shake hands just as a scan begins."""
         self.archive_identity = ""
         """The file without which a store does not take a folder for the archive."""
@@ -73,7 +71,8 @@ class Stores:
         return handshake_of(self.session)
 
     def is_down(self, store: str) -> bool:
-        return store in self.down
+        """By the leader's word, or because this node cannot reach it."""
+        return store in self.down or store in self.greeter.unreached
 
     def is_away_from(self, scan_id: str, store: str) -> bool:
         """Whether the scan has homes, and this is none of them."""
@@ -257,6 +256,9 @@ class Stores:
         headers = {} if priority is None else {PRIORITY_HEADER: str(priority)}
         return await self._request("PUT", store, path, body, None if patient else _timeout_s(size_of(body)), headers)
 
+    async def _greet(self, store: str) -> None:
+        await self._call(store, "/greetings", PADDING, type(None), GREETING_S)
+
     async def _call(
         self, store: str, path: str, message: object, answer: type[T], timeout_s: float | None = _TIMEOUT_S
     ) -> T:
@@ -270,9 +272,11 @@ class Stores:
     ) -> Bytes:
         if not (node := self.members.get(store)):
             raise unavailable(f"{store} is no member of the cluster, as far as this node knows.")
+        overdue = self.greeter.expect_answer(store)
         answer = await pool_of(self.session).request(
             method, self._url_of(node), path, body, headers, timeout_s=timeout_s, may_trickle=True
         )
+        overdue.cancel()
         self.greeter.answered(store)
         return answer
 

@@ -10,6 +10,7 @@ No standby replaces a beat until it has seen it stand for `_AFTER_STALL_S`. So e
 """
 
 import asyncio
+import contextlib
 import logging
 import math
 import secrets
@@ -19,7 +20,9 @@ from time import CLOCK_BOOTTIME, clock_gettime
 from typing import Protocol, TypeVar
 
 import msgspec
+from msgspec import UNSET, UnsetType
 
+from slicefarm.coordinator.core.health.reach import Appeal
 from slicefarm.coordinator.core.writes import Write
 from slicefarm.ledger.client import Ledger
 from slicefarm.model.errors import Problem
@@ -30,7 +33,7 @@ from slicefarm.net.loops import Bell
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
-PULSE_KEY = "pulse"
+PULSE_KEY, APPEAL_KEY = "pulse", "appeal"
 SILENCE_S = 1.2
 """A standby takes over after this long without a beat or a pulse."""
 _AFTER_STALL_S = 0.4
@@ -56,6 +59,8 @@ class Beat(msgspec.Struct, frozen=True):
     count: int
     url: str = ""
     """A coordinator that was moved shares its name with its old self."""
+    successor: str | UnsetType = UNSET
+    """The term is over, and this standby need not wait to be sure of that."""
 
 
 class Preparation(Protocol):
@@ -74,7 +79,9 @@ class Fence:
         self.proven_at = claimed_at
         """When the last write that landed was sent. No other coordinator had taken over by then."""
         self.coordinator, self.term = beat.coordinator, beat.term
-        self._leased_until = -math.inf
+        self._leased_until, self._successor = -math.inf, beat.successor
+        self._appeal: bytes | None = None
+        self._has_new_appeal = False
 
     @property
     def holds_read_lease(self) -> bool:
@@ -87,7 +94,7 @@ class Fence:
 
     async def commit(self, write: Write, at: Mapping[str, float] = {}) -> Mapping[str, float]:
         """Returns the ledger's `at` once the write has landed, however long that takes, or raises `DeposedError`."""
-        following = msgspec.structs.replace(self._beat, count=self._beat.count + 1)
+        following = msgspec.structs.replace(self._beat, count=self._beat.count + 1, successor=self._successor)
         old, new = msgspec.msgpack.encode(self._beat), msgspec.msgpack.encode(following)
         leased_until = _lease_clock() + READ_LEASE_S  # From the first attempt, which may be the one that lands.
         while True:
@@ -97,7 +104,7 @@ class Fence:
                     expect={LEADER_KEY: old},
                     put=write.put | {LEADER_KEY: new},
                     delete_prefixes=write.delete_prefixes,
-                    read=[LEADER_KEY],
+                    read=[LEADER_KEY, APPEAL_KEY],
                     at=at,
                 )
             except Problem as problem:
@@ -111,7 +118,21 @@ class Fence:
             if (took_s := time.monotonic() - began) > _AFTER_STALL_S:
                 self._complaints.add("The ledger is slow", f"a write took {took_s:.2f} s")
             self._beat, self.proven_at, self._leased_until = following, began, leased_until
+            if (appeal := outcome.values.get(APPEAL_KEY)) != self._appeal:
+                self._appeal, self._has_new_appeal = appeal, True
             return outcome.at
+
+    def take_appeal(self) -> Appeal | None:
+        """If one has come since this was last called."""
+        is_new, self._has_new_appeal = self._has_new_appeal, False
+        return msgspec.msgpack.decode(self._appeal, type=Appeal) if is_new and self._appeal else None
+
+    async def hand_over(self, successor: str) -> None:
+        """After the term has ended. It only saves time, so it may fail."""
+        self._successor = successor
+        with contextlib.suppress(DeposedError, Problem, TimeoutError):
+            async with asyncio.timeout(_AFTER_STALL_S):
+                await self.commit(Write({}))
 
     async def keep_during(self, reading: Awaitable[T]) -> T:
         """Beats until it has ended. If it fails, one more beat rules out that another leader is the cause."""
@@ -163,14 +184,15 @@ class Standby:
                 may_wait_s = _NEXT_BEAT_S if seen is not None and value != seen and not stalled else 0
                 if stalled and not beats_owed and seen is not None:  # Only the first stall excuses the leader.
                     beats_owed, due = _BEATS_OF_PROOF, max(due, answered_at + _AFTER_STALL_S)
+                holder = msgspec.msgpack.decode(value, type=Beat) if value else mine
+                if pulse != felt:
+                    felt, due = pulse, max(due, answered_at + SILENCE_S)
                 if value != seen:
                     self._preparation.abandon()
                     seen, beats_owed = value, max(0, beats_owed - 1)
                     alive_at = answered_at if not beats_owed else previous_at if stalled else -math.inf
-                    due = max(due, alive_at + SILENCE_S, answered_at + _AFTER_STALL_S)
-                if pulse != felt:
-                    felt, due = pulse, max(due, answered_at + SILENCE_S)
-                holder = msgspec.msgpack.decode(value, type=Beat) if value else mine
+                    due = -math.inf if holder.successor == self._name else max(due, alive_at + SILENCE_S)
+                    due = max(due, answered_at + _AFTER_STALL_S)
                 # Our own name and address mean an earlier life of ours: we hold its port. Until we have read ahead,
                 # we still wait our turn, since a standby would serve sooner.
                 has_ended = (holder.coordinator, holder.url) == (self._name, self._url) and (not value or is_prepared())

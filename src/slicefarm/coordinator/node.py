@@ -3,6 +3,8 @@
 import asyncio
 import functools
 import logging
+import time
+import zlib
 from pathlib import Path
 
 import aiohttp
@@ -18,6 +20,7 @@ from slicefarm.coordinator.api import internal, looking, openapi, public
 from slicefarm.coordinator.api.metrics import ClusterFigures
 from slicefarm.coordinator.api.reading import RESTS_ON
 from slicefarm.coordinator.api.requests import TermHandler, wait_s
+from slicefarm.coordinator.appeals import Appellant
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.forwarding import STANDBY_PATH, Forwarder, serve_standby
 from slicefarm.coordinator.leadership import SILENCE_S, DeposedError, Fence, Standby
@@ -38,6 +41,7 @@ from slicefarm.model.config import ClusterConfig, Node, node_named
 from slicefarm.model.engines import version_at
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.roles import GREETING, Role, require_call
+from slicefarm.model.versions import APPEALS
 from slicefarm.net.bodies import MAX_JSON_BYTES, Bodies
 from slicefarm.net.calls import handshake_of, node_session
 from slicefarm.net.following import keep_one_for_each, keep_up_with
@@ -75,6 +79,7 @@ async def _run(config: ClusterConfig, node: Node) -> None:
                 coordinator.run(),
                 coordinator.forwarder.keep_following(),
                 coordinator.keep_calling(),
+                coordinator.keep_appealing(),
                 Pulse(config, lambda: coordinator.fence).run(),
             )
 
@@ -89,6 +94,7 @@ class _Coordinator:
         self._roll_caller = RollCaller(
             config, name, session, lambda: self._standby.heard_at, self._is_prepared, lambda: ledger.disk_hangs
         )
+        self._appellant = Appellant(name, ledger)
         self.fence: Fence | None = None
         """From the moment that it has won, while the term begins only once the catalog is loaded."""
         self._term: Term | None = None
@@ -122,6 +128,9 @@ class _Coordinator:
             except (DeposedError, Problem) as reason:
                 log.warning("Standing by: %s", reason, extra={"event": "standing_by"})
                 hold_back_s = 2 * SILENCE_S if isinstance(reason, IsolatedError) else 0.1
+                if isinstance(reason, IsolatedError) and reason.successor:
+                    self._appellant.gave_way()
+                    await fence.hand_over(reason.successor)
             self.fence = None
 
     def _is_a_member(self) -> bool:
@@ -132,6 +141,13 @@ class _Coordinator:
 
     async def keep_calling(self) -> None:
         await self._roll_caller.keep_calling(lambda: self._term.farm if self._term else None)
+
+    async def keep_appealing(self) -> None:
+        def could_take_over() -> bool:
+            is_fit = self._is_a_member() and self._is_prepared() and self._roll_caller.is_able()
+            return is_fit and not self.fence and handshake_of(self._session).version >= APPEALS
+
+        await self._appellant.keep_appealing(could_take_over)
 
     async def _lead(self, fence: Fence) -> None:
         self._not_loading.clear()
@@ -226,13 +242,15 @@ class _Coordinator:
         return self._term
 
     async def _serve_node(self, request: web.Request) -> web.StreamResponse:
-        return await serve_rpc(request, functools.partial(self._answer_node, request[ROLE]))
+        return await serve_rpc(request, functools.partial(self._answer_node, request[ROLE], object()))
 
-    async def _answer_node(self, caller: Role, path: str, message: msgspec.Raw) -> object:
+    async def _answer_node(self, caller: Role, connection: object, path: str, message: msgspec.Raw) -> object:
         require_call(caller, path)
         if path == GREETING:
             return self._config.membership.changes if self._is_prepared() and self._roll_caller.is_able() else None
-        if not self._term or not self._term.fence.probably_leads:
+        if not (term := self._term) or not term.fence.probably_leads:
+            self._appellant.callers.refused(caller, connection, zlib.crc32(message), time.monotonic())
             raise unavailable("This coordinator does not lead.")
         kind, hear = internal.CALLS[path]
-        return await hear(self._term, decode(message, kind))
+        with term.promptness.answering(caller):
+            return await hear(term, decode(message, kind))

@@ -4,8 +4,8 @@ The beat goes with the leader's writes, so it waits for the event loop and behin
 changes another key of the ledger, the *pulse*, over connections of its own. That only makes standbys wait: it fences
 nothing, and gives no read lease.
 
-A leader that is dead, paused or cut off has no pulse, and nor has one whose event loop is blocked. One that computes
-without end loses it after `BUSY_FOR_S`.
+A leader that is dead, paused or cut off has no pulse, and nor has one whose event loop is blocked or whose large
+packets are lost. One that computes without end loses it after `BUSY_FOR_S`.
 """
 
 import asyncio
@@ -26,6 +26,7 @@ from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import LEADER_KEY
 from slicefarm.net.calls import node_session
+from slicefarm.net.greeter import PADDING
 from slicefarm.net.rpc import RpcConnection
 
 BUSY_FOR_S = 10.0
@@ -64,12 +65,12 @@ class Pulse:
             await asyncio.sleep(_LOOK_EVERY_S)
 
     async def _pulse(self, member: RpcConnection, fence: Fence) -> None:
-        """It reads first, so that a leader which is deposed, or hears no answers, writes nothing."""
+        """It reads first, so that a leader which is deposed, or hears no large answers, writes nothing."""
 
         async def apply(txn: Txn) -> Applied:
             request = Request(caller=PULSE_KEY + "\0", floor=0, round=0, replicated=self._config.uses_etcd, txn=txn)
             return await member.call("/txn", request, Applied, _ANSWER_S)
 
-        beat = (await apply(Txn(read=[LEADER_KEY]))).values.get(LEADER_KEY)
+        beat = (await apply(Txn(read=[LEADER_KEY, PULSE_KEY]))).values.get(LEADER_KEY)
         if beat and msgspec.msgpack.decode(beat, type=Beat).term == fence.term:
-            await apply(Txn(expect={LEADER_KEY: beat}, put={PULSE_KEY: secrets.token_bytes(8)}))
+            await apply(Txn(expect={LEADER_KEY: beat}, put={PULSE_KEY: secrets.token_bytes(8) + PADDING}))

@@ -15,7 +15,7 @@ from slicefarm.blobs.manifests import MANIFEST_MISSING, ManifestReader
 from slicefarm.coordinator.archive_timer import ArchiveTimer
 from slicefarm.coordinator.core.catalog_view import Entry
 from slicefarm.coordinator.core.farm import Farm
-from slicefarm.coordinator.core.fleet import STORE_LOST_S
+from slicefarm.coordinator.core.health.reach import Promptness, reaches_more
 from slicefarm.coordinator.core.notes import Topic
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.scan_values import UNLOADABLE, build_scan
@@ -60,7 +60,11 @@ STATUS_LAG_S = 1.5
 
 
 class IsolatedError(DeposedError):
-    """It reaches the ledger, but hears no store or cannot be called. So another coordinator may do better."""
+    """It reaches the ledger, but another coordinator can do better."""
+
+    def __init__(self, reason: str, successor: str = "") -> None:
+        super().__init__(reason)
+        self.successor = successor
 
 
 class Term:
@@ -73,7 +77,7 @@ class Term:
         self.archive_timer, self._complaints = ArchiveTimer(farm.fleet, stores), Complaints(log)
         self.series, self._over = SeriesShell(self), False
         farm.took_over(time.time())
-        self._clock_read_at = time.monotonic()
+        self._clock_read_at, self.promptness = time.monotonic(), Promptness(time.monotonic)
         self._write_due = asyncio.Event()
         self._change_due = asyncio.Event()
         self._settling = 0
@@ -334,8 +338,11 @@ class Term:
             if self.fence.probably_leads:
                 self.farm.time_passed(min(elapsed_s, tick_s + _LONGEST_DELAY_S))
                 self.act()
-            if len(fleet.members.coordinators) > 1 and all(store.lost for store in fleet.stores.values()):
-                raise IsolatedError(f"no store was heard for {STORE_LOST_S:g} s")
+            if elapsed_s > tick_s + _LONGEST_DELAY_S or not self.fence.probably_leads:
+                self.promptness.stalled()
+            if (appeal := self.fence.take_appeal()) and reaches_more(appeal, self.promptness, fleet):
+                waiting = " and ".join(f"{count} of the {role}s" for role, count in appeal.waiting.items())
+                raise IsolatedError(f"{waiting} reach only {appeal.standby}", appeal.standby)
             if self.farm.roll_call.has_a_better_leader:
                 raise IsolatedError("its certificate has expired, or its disk hangs")
 

@@ -3,6 +3,7 @@
 format                        the record format, from 3 on
 version                       the cluster version
 leader                        the leading coordinator's latest beat
+appeal                        a standby's latest `Appeal` to the leader
 members                       the `Changes`: who has joined, moved or left
 places                        every entry of a node that a leader's or a store's file has had
 draining                      the names of the workers and stores that are being emptied

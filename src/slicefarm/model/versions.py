@@ -13,6 +13,7 @@ version by *finalising* the upgrade. Versions are numbered like the formats of f
     This is release 0.10.0.
 8   The engine is `fourier-10`. All nodes save the same sidecars, and stores keep each other's receipts.
     A new scan is bound to one acquisition.
+    A standby appeals to a leader that nodes cannot reach.
 """
 
 from typing import NamedTuple
@@ -38,6 +39,7 @@ EDITIONS_OF_LINKS = 7
 SECOND_RECEIPTS = 8
 SIDECARS = 8
 ACQUISITIONS = 8
+APPEALS = 8
 
 
 class NodeVersion(msgspec.Struct, frozen=True):

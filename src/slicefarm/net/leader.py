@@ -12,7 +12,7 @@ from slicefarm.model.config import ClusterConfig, Placement
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.roles import GREETING
-from slicefarm.net.greeter import Greeter
+from slicefarm.net.greeter import GREETING_S, PADDING, Greeter
 from slicefarm.net.rpc import RpcConnection
 
 T = TypeVar("T")
@@ -82,7 +82,7 @@ class LeaderClient:
     async def _greet(self, name: str) -> None:
         for connection in self._connections:
             if self._names[connection] == name:
-                changes = await connection.call(GREETING, None, _NEWS, _TIMEOUT_S)
+                changes = await connection.call(GREETING, PADDING, _NEWS, GREETING_S)
                 if not self._was_let_in:  # This node's file may lack the coordinator that leads.
                     self._config.membership.change(changes)
 
@@ -101,6 +101,8 @@ class LeaderClient:
                     log.warning("Still looking for the leading coordinator. %s", problem)
                 await asyncio.sleep(self.hold_s * _RETRY_AFTER_HOLDS * random.uniform(0.5, 1.5))
             else:
+                if connection is not self._leader:
+                    self.greeter.doubt(self._names[self._leader])
                 self._leader, self._was_let_in = connection, True
                 self.greeter.answered(self._names[connection])
                 return reply

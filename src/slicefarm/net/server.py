@@ -191,7 +191,8 @@ def health_route(is_fit: Callable[[], bool]) -> web.RouteDef:
 
 
 def greeting_route() -> web.RouteDef:
-    async def answer(_: web.Request) -> web.Response:
+    async def answer(request: web.Request) -> web.Response:
+        await request.read()
         return message_response(None)
 
     return web.post(GREETING, answer)

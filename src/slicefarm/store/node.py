@@ -117,7 +117,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
                 *tombstones.routes(),
                 *receipts.routes(),
                 *Revocations(Path(node.data_dir)).routes(),
-                health_route(lambda: ledger.is_in_touch and not disk.pulse.trouble),
+                health_route(lambda: ledger.is_in_touch and not (disk.pulse.trouble or writer.partners.trouble)),
                 *parts.routes(),
                 *bands,
                 *readers.routes(),
@@ -152,6 +152,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
                         committer.run(),
                         receipts.run(),
                         writer.drains.keep_current(),
+                        writer.partners.keep_checking(),
                         deletions.run(),
                         views.keep_probing(),
                         keep_measuring(

@@ -201,6 +201,8 @@ class Fleet:
         self.written_to: dict[str, set[str]] = {}
         """For the latest of those with homes, the stores that are known to have got any of it."""
         self.stores_down: list[str] = []
+        self._unable: list[str] = []
+        """The stores that say that they take no writes."""
         self.crowding: dict[str, float] = {}
         """As in `WorkerOrders`."""
         self.hold_s = self._idle_hold_s = HEARTBEAT_S
@@ -285,6 +287,7 @@ class Fleet:
             worker.paused_s *= math.exp(-elapsed_s / _PAUSES_FADE_S)
         self.usual_pause_s = statistics.median_low([worker.paused_s for worker in self.healthy_workers()] or [0])
         self.stores_down = [name for name, store in self.stores.items() if self.now_s - store.heard_s > STORE_DOWN_S]
+        self._unable = [name for name, store in self.stores.items() if store.report and not store.report.takes_writes]
         self._judge_crowding(elapsed_s)
         busy = sum([1 if worker.leases else 1 / 8 for worker in self.workers.values()])  # Each tick looks at them all.
         self.hold_s = min(_LONGEST_HOLD_S, max(HEARTBEAT_S, busy / _BUSY_REPORTS_PER_S))
@@ -389,7 +392,7 @@ class Fleet:
 
     @property
     def stores_to_avoid(self) -> list[str]:
-        return self.stores_down + [name for name in self.draining if name in self.stores]
+        return self.stores_down + self._unable + [name for name in self.draining if name in self.stores]
 
     def is_up(self, name: str) -> bool:
         store = self.stores.get(name)

@@ -62,7 +62,7 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     saved: list[SavedFrames] = []
     sent_at: Moment = {}
     takes_writes: bool = True
-    """Its disk's latest write has neither failed nor hung."""
+    """Its disk's latest write has neither failed nor hung, and it is not cut off from the other stores."""
     write_s: float = 0
     """What the quickest of its last few trial writes took."""
     link_bytes_per_s: float = 0

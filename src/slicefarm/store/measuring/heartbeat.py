@@ -100,6 +100,7 @@ async def keep_reporting(
         while disk.pulse.is_dead:  # The leader then treats its copies as those of any store that is down.
             await asyncio.sleep(HEARTBEAT_S)
         outbox.has_news.clear()
+        unable = disk.pulse.trouble or writer.partners.trouble
         report = StoreReport(
             name=node.name,
             boot=boot,
@@ -124,8 +125,8 @@ async def keep_reporting(
             rates=rates,
             write_s=disk.pulse.write_s,
             link_bytes_per_s=max(outbox.link_rates, default=0),
-            takes_writes=not disk.pulse.trouble,
-            trouble=disk.pulse.trouble or outbox.ledger_trouble or disk.complaints.recent or outbox.complaints.recent,
+            takes_writes=not unable,
+            trouble=unable or outbox.ledger_trouble or disk.complaints.recent or outbox.complaints.recent,
             viewing_is_silent=viewing_is_silent(),
             saved=outbox.take_saved(),
             sent_at=outbox.now(),

@@ -78,7 +78,9 @@ class Ingest:
         name = f"{request.match_info['group']}/{request.match_info['name']}"
         self._lanes.usual.gate.count_work(1)
         try:
-            return await self._save(request, name, self._scans.get(name) or await self._meet(requested_scan(request)))
+            async with self._saver.partners.required():
+                scan = self._scans.get(name) or await self._meet(requested_scan(request))
+                return await self._save(request, name, scan)
         except Problem as problem:
             if problem.status == 422:  # That went by remembered settings, and a deleted scan answers only 410.
                 await self._look_up(requested_scan(request))

@@ -23,6 +23,7 @@ from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.keeping.recent import RecentFrames
 from slicefarm.store.measuring.tally import Stopwatch
 from slicefarm.store.saving.drains import Drains
+from slicefarm.store.saving.partners import Partners
 
 T = TypeVar("T")
 
@@ -34,6 +35,7 @@ _DISK_SILENCE_S = 60.0
 class CopyWriter:
     def __init__(self, node: StoreNode, disk: Disk, stores: Stores, drains: Drains, pool: Threads) -> None:
         self._node, self._stores, self.drains = node, stores, drains
+        self.partners = Partners(node, stores)
         self._disk, self._pool, self.recent = disk, pool, RecentFrames()
         self.disk_bytes, self.disk_busy = 0, Stopwatch()
         self._early_bytes, self._early_written, self._next_early = 0, Bell(), asyncio.Lock()
@@ -43,7 +45,7 @@ class CopyWriter:
         self._domains_without = functools.lru_cache(1)(
             lambda down, _: failure_domains(stores.members, set(stores.members.in_zone(node.zone)) - down)
         )
-        self._partners = functools.lru_cache(512)(lambda scan_id, _: partners_of(stores.members, scan_id, node.name))
+        self._partners_of = functools.lru_cache(512)(lambda scan_id, _: partners_of(stores.members, scan_id, node.name))
         self._entries = functools.lru_cache(1)(lambda _: {**stores.members, node.name: node})
         self.packed: deque[tuple[str, bool, int, int]] = deque(maxlen=_SAMPLED_BATCHES)
         """As in `StoreReport`."""
@@ -84,23 +86,28 @@ class CopyWriter:
         stores.sort(key=lambda s: (hedger.suspects(s), s != self._node.name, s != peer))
         # A draining store comes after a slow one, which would keep it filling. The orders list it as down, too.
         stores.sort(key=lambda s: (self._stores.is_down(s) and s not in draining, s in draining))
-        ask = functools.partial(hedger.ask, stores, write, size_bytes, need=2, patience_s=_DISK_SILENCE_S)
+
+        async def ask(domain_of: Callable[[str], str]) -> dict[str, None]:
+            async with self.partners.required():
+                return await hedger.ask(stores, write, size_bytes, 2, _DISK_SILENCE_S, domain_of)
+
         domain_of, machine_of = self._domains(), self._stores.members.machine_of
         try:
-            holders = await ask(domain_of=domain_of)
+            holders = await ask(domain_of)
         except Problem as problem:
             if problem.status != 503 or not self._node.rack or domain_of == machine_of:
                 raise
             # No two racks take it. An audit moves a copy once they do.
             stores.sort(key=hedger.suspects)
-            holders = await ask(domain_of=machine_of)
+            holders = await ask(machine_of)
+        self.partners.saved()
         self._stores.down.difference_update(holders)  # No leader may be there to say that they are back.
         return tuple(holders)
 
     def _partner(self, scan_id: str) -> str:
         """One that is twice as crowded as is usual gets one copy in eight."""
         domain_of = self._domains()
-        for store in self._partners(scan_id, self._stores.members.digest):
+        for store in self._partners_of(scan_id, self._stores.members.digest):
             is_passed = self._hedger.suspects(store) or random.random() > self._stores.crowding(store) ** -3
             if not is_passed and domain_of(store) != domain_of(self._node.name):
                 return store

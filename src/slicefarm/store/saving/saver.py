@@ -58,6 +58,7 @@ class Saver:
         self._gathering: dict[_Stream, _PendingBatch] = {}
         self.bound: dict[str, str] = {}
         """Each scan's acquisition, once a commit has shown it."""
+        self.partners = writer.partners
         self._declarations: dict[str, Declaration | None] = {}
         """None once a commit has checked its holders. Audits look after it from then on."""
         self._declaring: dict[str, asyncio.Task[_Holders | Problem]] = {}

@@ -50,7 +50,10 @@ _WARNINGS = {
         "Delete or archive scans, or add stores. If a store is gone for good, draining it frees the last tenth.",
     ),
     "store_down": ("Nothing is heard from {store}.", "Start {them} again, or drain {them} if gone for good."),
-    "store_trouble": ("A store runs, but fails at its work. {names}", "Check its disk, port and way to the ledger."),
+    "store_trouble": (
+        "A store runs, but fails at its work. {names}",
+        "Check its disk, its port, and its ways to the ledger and the stores.",
+    ),
     "out_of_reach": (
         "A store or a standby runs, but is not reached by every node: {names}.",
         "Check the network between them, and that the caller was restarted on the present configuration and authority.",

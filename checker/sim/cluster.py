@@ -25,7 +25,7 @@ from slicefarm.worker.node import run_worker
 T = TypeVar("T")
 
 _FIRST_PORT, _PEER_PORT = 7000, 2380
-_STATED = Capacities(link_mb_s=2000, disk_mb_s=500, core_megapixels_s=100)
+STATED = Capacities(link_mb_s=2000, disk_mb_s=500, core_megapixels_s=100)
 _READY_WITHIN_S, _STOPPED_WITHIN_S, _LOOK_EVERY_S = 60, 30, 0.1
 
 
@@ -49,7 +49,7 @@ class Cluster:
             "coordinators": [node for node in listed if node.role == "coordinator"],
             "stores": [node for node in listed if node.role == "store"],
             "workers": WorkerSettings(cores=1, reserve_mb=0, gups=layout.gups),
-            "capacities": _STATED,
+            "capacities": STATED,
             "placement": layout.placement,
             "task_rows": layout.task_rows,
             "stall_after_s": layout.stall_after_s,

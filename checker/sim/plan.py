@@ -29,6 +29,7 @@ _RARER = {"wide": 0.2, "series": 0.5, "rebuild": 0.5, "rollback": 0.3, "tokens":
 _MOST_LOSSES = 2
 _LONG_SHARE, _LONG_S = 0.03, (10, 35)
 """Such a fault outlasts most of the timers in docs/architecture.md."""
+_LINK_FOR_WIDE_MB_S = 1.0
 _GUPS_FOR_WIDE = 0.03
 """Such a scan then takes 2 s to compute."""
 
@@ -40,6 +41,11 @@ class Plan:
     steps: list[Step]
     busy_s: float
     """For so long new faults begin."""
+
+    @property
+    def link_mb_s(self) -> float | None:
+        """Sectors travel early only if the link would be slow to return whole slices."""
+        return _LINK_FOR_WIDE_MB_S if "wide" in self.work else None
 
     @property
     def summary(self) -> str:

@@ -6,12 +6,13 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 
 import aiohttp
+from msgspec.structs import replace
 
 from checker.history import Exit, History
 from checker.lab.inspection import Inspected
 from checker.lab.layout import Layout, Node
 from checker.sim import disks
-from checker.sim.cluster import Cluster
+from checker.sim.cluster import STATED, Cluster
 from checker.sim.kernel import kernel
 from checker.workload.client import Access, Client
 
@@ -19,10 +20,12 @@ _SUPERVISE_EVERY_S = 0.3
 
 
 class Rig(Cluster, Inspected):
-    def __init__(self, layout: Layout) -> None:
+    def __init__(self, layout: Layout, link_mb_s: float | None = None) -> None:
+        """`link_mb_s` is what the cluster is told of its link."""
         self.archive = disks.at("archive/data")
         self.archive_dir = Path(disks.HERE, self.archive.root)
-        super().__init__(layout, archive_dir=str(self.archive_dir))
+        capacities = replace(STATED, link_mb_s=link_mb_s or STATED.link_mb_s)
+        super().__init__(layout, archive_dir=str(self.archive_dir), capacities=capacities)
         self.disks = {name: disks.at(node.data_dir) for name, node in self.addressed.items()}
         for disk in (self.archive, *self.disks.values()):
             disk.put_back({})

@@ -29,7 +29,7 @@ async def run(faults: Collection[str] = TARGETS, work: Collection[str] = WORK) -
     """The seed picks among those kinds."""
     plan = draw_plan(kernel.chance("plan"), faults, work)
     kernel.note(plan.summary)
-    async with (rig := Rig(plan.layout)).running(history := History()) as client:
+    async with (rig := Rig(plan.layout, plan.link_mb_s)).running(history := History()) as client:
         clients = Work(rig, client, kernel.chance("work"))
         saboteur, rng = Saboteur(rig, client), kernel.chance("rebuild")
         backup = asyncio.create_task(back_up(rig, rng.uniform(0, plan.busy_s)))

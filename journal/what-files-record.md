@@ -25,7 +25,7 @@ The cause was one: each record was read by one format's class, or by none. Ids b
 
 `hdf5_facts.py` and `tiff_pages.py` fill it in, and `facts.py` applies it. If a master file and its source both record something, the master counts.
 Flats and darks in the middle of a scan take up ids, even from another file, so those gaps are no loss.
-A camera may also run unrecorded, between two files or the points of a step scan. The length of a list tells that from a loss, but a range does not, so it is refused for such gaps.
+A camera may also run unrecorded, between two files or the points of a step scan. Only a count tells that from a loss: a list's length, `--planned`, or a range such as `0 179.9`.
 
 ## What is sent, and what is a setting
 
@@ -44,6 +44,24 @@ A model compared a cluster's bytes with those of `reconstruct` for a file with a
 
 **Wrong guesses.** A dataset behind a soft link to an external link has the link's name and the other file, so its records were sought in a place that did not exist.
 Lists of ids were first told apart by identity. A stack that is read twice gives two equal lists, and its flats would have counted as lost frames.
+
+## Sound files that this first broke
+
+Twelve patterns of ids in eleven layouts and sets of flags, none with a lost frame, were read by this code and by the release before it.
+
+| Sound input | At first | Now |
+|---|---|---|
+| A camera that ran between all steps, or between files, with an angle for each frame | Refused, though NXtomo's own angles said it all. `--follow` stopped at the first gap | Read, with a note |
+| Ids that wrap, and rise by four or pass over flats | Refused as out of order | Read. Each run between two wraps is judged alone |
+| One extra id, with a range for just the frames that came | The range was spread over one more place | Refused. A loss, with a range made from the number of files, looks the same |
+| A mask with 1 for a good pixel | Empty slices | Named as unused |
+| A lit dark among darks of two exposures | It moved every flat by its share | Darks off the median level by over half are left out of that move |
+| Darks that were never written, and a mask | Marked, so the engine did not know them in the mask's rows | Left as zeros |
+| `--turn` of a long file with a range | Refused, as one turn was counted | The file is counted |
+| `--flats 2:4` with an `image_key` beside the stack | The ranges counted only the key's projections | The key is not looked for |
+| Flats whose clock reaches the projections' minute, or `flat_1` beside `s1` | Refused as several scans | Read |
+
+Sending the darks twice, plain and marked, would keep their counts at bad pixels. It was not built: it halves the limit of darks, and a re-run's own `--skip-darks` would mix the two.
 
 ## Guesses that went
 

@@ -1,5 +1,7 @@
 """What a file records about its frames is used in every layout, or named as unused."""
 
+from unittest.mock import patch
+
 import h5py
 import numpy as np
 import pytest
@@ -115,8 +117,10 @@ def test_ids_out_of_order_are_refused_and_those_that_do_not_count_are_named(tmp_
 @pytest.mark.parametrize("layout", [bluesky, tagged_tiffs])
 def test_a_camera_that_ran_between_the_steps_gives_no_places(tmp_path, layout):
     path, choices = layout(tmp_path, ids=np.cumsum([5] + [2, 3] * 5 + [2]), frames=PROJECTIONS)
-    with pytest.raises(Problem, match=r"ran unrecorded.*--angles"):
-        Read(path, **choices, **RANGE)
+    with pytest.raises(Problem, match=r"ran unrecorded.*--planned 12.*--angles"):
+        Read(path, **choices, angle_range=(0, 180))
+    assert Read(path, **choices, angle_range=(0, 180), planned=12).settings.angles_deg == tuple(np.linspace(0, 180, 12))
+    assert (read := Read(path, **choices, **RANGE)).is_the_scan() and "Incomplete" not in read.notes
     np.savetxt(triggers := tmp_path / "triggers.txt", ANGLES, header="degrees")
     assert Read(path, **choices, angles=str(triggers)).is_the_scan()
 
@@ -128,9 +132,39 @@ def test_nor_does_one_that_ran_between_two_files(tmp_path):
     area_detector(tmp_path / "0.h5", PROJECTIONS[:6], range(5, 11))
     area_detector(tmp_path / "1.h5", PROJECTIONS[6:], range(14, 20))
     with pytest.raises(Problem, match="ran unrecorded"):
-        Read(master, **choices, **RANGE)
+        Read(master, **choices, angle_range=(0, 180))
+    assert Read(master, **choices, **RANGE).is_the_scan()
     area_detector(tmp_path / "1.h5", PROJECTIONS[CAME[5:]], CAME[5:] + 5)
     assert Read(master, **choices, **RANGE).is_the_scan(np.r_[0:7, 9:12])
+
+
+@pytest.mark.parametrize("angles", [ANGLES, ANGLES**1.1], ids=["even", "uneven"])
+@pytest.mark.parametrize("ids", [np.cumsum([5] + [2, 3] * 5 + [2]), np.r_[5:11, 18:24]], ids=["steps", "files"])
+def test_a_files_own_angle_for_each_frame_needs_no_flag_where_the_camera_ran_on(tmp_path, ids, angles):
+    layout, ids = h5py.VirtualLayout((16, 5, 7), "u2"), np.r_[1:5, ids]
+    for some in slice(0, 10), slice(10, 16):
+        part = area_detector(tmp_path / f"{some.start}.h5", STACK[some], ids[some])
+        layout[some] = h5py.VirtualSource(part.name, "/entry/data/data", STACK[some].shape)
+    read = Read(nxtomo(tmp_path / "rock.nx", data=layout, angles=(angles, "deg")))
+    assert read.settings.angles_deg == tuple(angles) and not read.settings.lost_frames
+    assert "have gaps, but" in read.notes
+
+
+@pytest.mark.parametrize("layout", [bluesky, tagged_tiffs])
+def test_a_gap_in_the_ids_does_not_overrule_a_range_that_says_that_all_came(tmp_path, layout):
+    path, choices = layout(tmp_path, ids=np.r_[5:9, 10:18], frames=PROJECTIONS)
+    with pytest.raises(Problem, match=r"is meant for just these 12.*--angles"):
+        Read(path, **choices, **RANGE)
+
+
+@pytest.mark.parametrize(
+    ("ids", "flat_ids"),
+    [((65520 + 4 * np.arange(12)) % 65536, (65512, 65516)), (np.r_[65527:65531, 65533:65536, 1:6], (65531, 65532))],
+    ids=["averaged", "flats between"],
+)
+def test_ids_that_wrap_with_no_gap_are_named_as_unused(tmp_path, ids, flat_ids):
+    path, _ = tagged_tiffs(tmp_path, ids, PROJECTIONS, flat_ids)
+    assert (read := Read(path, **RANGE)).is_the_scan() and "lost frames cannot be told" in read.notes
 
 
 def test_ids_do_not_show_which_end_of_a_list_was_lost(tmp_path):
@@ -172,6 +206,35 @@ def test_a_followed_folder_sends_no_projection_after_a_lost_one(tmp_path):
     assert [list(dict(growing.whole_frames(plan, slots[3:]))) for _ in range(2)] == [slots[3:4]] * 2
 
 
+def test_a_followed_step_scan_is_sent_as_it_comes_although_the_camera_runs_on(tmp_path):
+    tagged_tiffs(tmp_path, [5, 7, 10, 12, 15], PROJECTIONS[:5])
+    growing = GrowingScan(tmp_path, Choices(**RANGE), {"projections": 12})
+    slots = [("projections", k) for k in range(12)]
+    assert list(dict(growing.whole_frames(growing.survey().plan, slots))) == slots[:5]
+
+
+def test_a_followed_scan_passes_a_gap_between_two_files_once_all_its_frames_have_come(tmp_path):
+    def sent(count):
+        area_detector(tmp_path / "1.h5", PROJECTIONS[6:count], range(14, 8 + count))
+        return len(list(growing.whole_frames(plan, [("projections", k) for k in range(12)])))
+
+    _, choices = bluesky(tmp_path)
+    master = write_hdf5(
+        tmp_path / "master.h5", {f"p{k}": h5py.ExternalLink(f"{k}.h5", "/entry/data/data") for k in "01"}
+    )
+    area_detector(tmp_path / "0.h5", PROJECTIONS[:6], range(5, 11))
+    area_detector(tmp_path / "1.h5", PROJECTIONS[6:8], range(14, 16))
+    growing = GrowingScan(master, Choices(**choices | {"projections": "/p0,/p1"}, **RANGE), {"projections": 12})
+    with patch("slicefarm.sources.files.growing.Look.has_a_writer", True):
+        plan = growing.survey().plan
+    assert (sent(11), sent(12)) == (6, 12)
+
+
+def test_a_followed_folder_that_has_lost_a_frame_already_has_a_plan(tmp_path):
+    tagged_tiffs(tmp_path, [5, 6, 7, 9], PROJECTIONS[:4])
+    assert GrowingScan(tmp_path, Choices(**RANGE), {"projections": 12}).survey().plan
+
+
 def test_a_followed_file_gives_what_the_finished_one_does(h5, monkeypatch):
     monkeypatch.setattr("slicefarm.sources.files.growing.Look.has_a_writer", True)
     nxtomo(
@@ -192,9 +255,19 @@ def test_a_plan_is_the_same_however_far_the_ids_lag_behind_the_frames(tmp_path, 
     assert plan(0) == plan(3) == plan(6) == plan(8)
 
 
-def test_each_kind_of_frame_gets_the_darks_of_its_own_exposure(h5):
+@pytest.mark.parametrize("odd", [FLATS[0], 0 * DARKS[0]], ids=["lit", "never written"])
+def test_a_dark_that_the_engine_leaves_out_does_not_move_the_flats(h5, odd):
+    frames, keys = np.concatenate([[odd], DARKS, DARKS - 40, STACK[2:]]), np.r_[2, 2, 2, KEYS]
+    times = np.r_[1, 1, 1, [0.5] * 4, [1] * 12]
+    assert np.array_equal(
+        Read(nxtomo(h5, data=frames, image_key=keys, angles=(ANGLES, "deg"), count_time=times)).flats, FLATS + 40
+    )
+
+
+@pytest.mark.parametrize("unit", ["ms", "msec", "Milliseconds"])
+def test_each_kind_of_frame_gets_the_darks_of_its_own_exposure(h5, unit):
     frames, keys = np.concatenate([DARKS - 40, STACK]), np.r_[2, 2, KEYS]
-    times = (np.r_[25, 25, 100, 100, 25, 25, [100] * 12], "ms")
+    times = (np.r_[25, 25, 100, 100, 25, 25, [100] * 12], unit)
     read = Read(nxtomo(h5, data=frames, image_key=keys, angles=(ANGLES, "deg"), count_time=times))
     assert read.settings.skip_darks == (0, 1) and np.array_equal(read.darks, frames[:4])
     assert np.array_equal(read.flats, FLATS + 40) and np.array_equal(read.projections, PROJECTIONS)
@@ -231,6 +304,19 @@ def test_bad_pixels_are_marked_in_the_darks_alone_and_stay_so_in_an_export(h5, n
     np.testing.assert_array_equal(Read(export).darks, marked)
 
 
+@pytest.mark.parametrize("offset", [0, 100])
+def test_darks_that_were_never_written_stay_zeros_but_a_photon_counters_are_marked(h5, offset):
+    frames = np.concatenate([np.full((3, 5, 7), offset, "u2"), STACK[2:]])
+    frames[0, 0, 0], frames[2] = 1, 0
+    read = Read(nxtomo(h5, data=frames, image_key=np.r_[2, KEYS], angles=(ANGLES, "deg"), pixel_mask=MASK))
+    assert (read.darks[:, BAD] == 65535).all(axis=1).tolist() == [True, True, not offset]
+
+
+def test_ranges_of_frames_count_in_the_whole_stack_although_a_key_is_beside_it(h5):
+    write_hdf5(h5, {"scan/data": STACK, "scan/image_key": KEYS})
+    assert Read(h5, projections="/scan/data", darks="0:2", flats="2:4", **RANGE).is_the_scan()
+
+
 def test_a_mask_that_the_detector_has_applied_changes_nothing(h5):
     assert Read(nxtomo(h5, pixel_mask=MASK, pixel_mask_applied=True)).is_the_scan()
 
@@ -239,6 +325,7 @@ def test_a_mask_that_the_detector_has_applied_changes_nothing(h5):
     ("field", "choices"),
     [
         ({"pixel_mask": np.ones((16, 5, 7))}, {}),
+        ({"pixel_mask": ~BAD}, {}),
         ({"pixel_mask": MASK}, {"reused": frozenset(["darks"])}),
         ({"data_offset": np.arange(16)}, {}),
         ({"count_time": "1 s"}, {}),

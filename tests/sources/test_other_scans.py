@@ -108,11 +108,28 @@ def test_flats_or_angles_that_only_the_other_scan_has_are_refused(tmp_path):
     ).is_the_scan()  # It matches the flats too.
 
 
-@pytest.mark.parametrize("flats", [("flat_before", "flat_after"), ("flat_2", "flat_3"), ("s0_flat", "s2_flat")])
+@pytest.mark.parametrize("flats", [("flat_before", "flat_after"), ("flat_1", "flat_2"), ("s0_flat", "s2_flat")])
 def test_flats_from_before_and_after_need_no_flag(tmp_path, flats):
     _scan(tmp_path, ("s1_proj", flats[0], "dark"))
     _scan(tmp_path, (None, flats[1], None))
     assert len(Read(tmp_path, projections="s1_proj_?.tif", angle_range=(0, 135)).flats) == 4
+
+
+@pytest.mark.parametrize(
+    ("own", "other", "flats"),
+    [("s1_proj", "s2_proj", ["flat_before", "flat_after"]), ("rod", "rod2", ["flat_rod"]), ("s2", "s1", ["flat"])],
+)
+def test_flats_beside_another_scan_are_used_once_they_are_named(tmp_path, own, other, flats):
+    _scan(tmp_path, (other, None, None), 1)
+    for name in flats:
+        _scan(tmp_path, (own, name, None))
+    flags = {"projections": f"{own}_*", "angle_range": (0, 165)}
+    with pytest.raises(Problem, match=r"holds several scans.*--flats 'PATTERN'"):
+        Read(tmp_path, **flags)
+    read = Read(tmp_path, flats="flat*", **flags)
+    assert np.array_equal(read.flats, np.tile(FLATS, (len(flats), 1, 1))) and np.array_equal(
+        read.projections, PROJECTIONS
+    )
 
 
 def test_a_pattern_that_matches_here_and_in_the_scans_folder_is_refused(tmp_path, monkeypatch):
@@ -150,7 +167,9 @@ def test_a_scan_whose_name_extends_anothers_is_another_scan(tmp_path, names, for
 
 
 @pytest.mark.parametrize("style", ["%Y-%m-%dT%H-%M-%S", "%Y%m%d_%H%M%S", "%Hh%Mm%Ss", "_%H-%M-%S", "%H:%M:%S"])
-@pytest.mark.parametrize("start", ["2027-01-07T10:20:05", "2027-01-07T10:20:45", "2027-01-07T23:59:45"])
+@pytest.mark.parametrize(
+    "start", [f"2027-01-07T{time}" for time in ("10:20:05", "10:20:45", "10:20:55", "23:59:45", "23:59:55")]
+)
 def test_a_clock_in_the_names_numbers_no_scans(tmp_path, style, start):
     for word, frames, at_s in ("dark", DARKS, 0), ("flat", np.tile(FLATS, (2, 1, 1)), 3), ("proj", PROJECTIONS, 9):
         times = [datetime.fromisoformat(start) + timedelta(seconds=at_s + k) for k in range(len(frames))]
@@ -282,13 +301,11 @@ def test_a_scans_number_that_reads_as_the_hour_of_a_clock_keeps_its_flats_apart(
         Read(tmp_path, angle_range=(0, 165))
 
 
-def test_flats_whose_clock_reaches_the_projections_minute_must_be_named(tmp_path):
+def test_a_clock_with_underscores_and_no_date_numbers_no_scans(tmp_path):
     tiffs(tmp_path, "{}.tif", PROJECTIONS, [f"proj_{k:04}_t10_21_{10 + k}" for k in range(12)])
     names = [f"flat_{k:04}_t10_{time}" for k, time in enumerate(("20_58", "20_59", "21_00", "21_01"))]
     tiffs(tmp_path, "{}.tif", [*FLATS, *FLATS], names)
-    with pytest.raises(Problem, match="--flats 'PATTERN'"):  # The 21 might be the scan's number.
-        Read(tmp_path, angle_range=(0, 165))
-    assert len(Read(tmp_path, flats="flat_*", angle_range=(0, 165)).flats) == 4
+    assert len(Read(tmp_path, angle_range=(0, 165)).flats) == 4
 
 
 def test_flats_with_two_scans_numbers_and_one_counter_are_not_averaged(tmp_path):

@@ -163,6 +163,14 @@ def test_a_first_zero_that_the_next_angles_do_not_lead_from_is_used_only_if_the_
     assert Read(h5, trust_angles=True).settings.angles_deg == tuple(angles)
 
 
+def test_a_theta_that_is_too_long_needs_a_flag_if_no_flats_or_darks_show_the_end(h5):
+    ids = {"defaults/NDArrayUniqueId": np.arange(1, 11), "defaults/HDF5FrameLocation": [b"/exchange/data"] * 10}
+    dxchange(h5, ids, data=PROJECTIONS[:10], data_white=None, data_dark=None)
+    with pytest.raises(Problem, match=r"12 angles for 10 projections.*--stopped-early"):
+        Read(h5, flat_value=3000)
+    assert Read(h5, flat_value=3000, stopped_early=True).settings.angles_deg == tuple(ANGLES[:10])
+
+
 def test_a_long_first_step_needs_no_flag_if_the_ids_explain_it(h5):
     came = np.delete(np.arange(12), 1)
     dxchange(h5, {"defaults/NDArrayUniqueId": came + 1}, data=PROJECTIONS[came], theta=(ANGLES[came], "degrees"))

@@ -68,6 +68,15 @@ def test_a_range_that_suits_its_projections_or_names_no_count_needs_no_flag(tmp_
     assert Read(tmp_path, angle_range=(0, last), flat_value=30000).settings.angles_deg[-1] == pytest.approx(last)
 
 
+def test_a_range_is_that_of_the_whole_file_although_one_turn_is_cut_from_it(tmp_path, monkeypatch):
+    monkeypatch.setattr("slicefarm.sources.files.assembly.LONG_FILE", 100)
+    path = write_hdf5(tmp_path / "rock.h5", {"frames": np.tile(FRAMES, (4, 1, 1))})
+    flags = {"projections": "/frames", "flat_value": 30000, "turn": 1}
+    assert Read(path, angle_range=(0, 718.5), **flags).settings.angles_deg[0] == 360
+    with pytest.raises(Problem, match="ends where 600 projections would"):
+        Read(path, angle_range=(0, 898.5), **flags)
+
+
 def test_a_range_that_fits_the_count_shows_that_a_numbered_file_is_whole(tmp_path):
     paths = [write_hdf5(tmp_path / f"rock_{k:06}.h5", {"entry/data/data": FRAMES}) for k in range(2)]
     assert np.array_equal(Read(paths[1], projections="/entry/data/data", **RANGE).projections, FRAMES)

@@ -19,7 +19,7 @@ from slicefarm.sources.files.angle_steps import LARGEST_DEG, Degrees, Indexes, a
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Frames, Rotation
 from slicefarm.sources.files.coverage import covers_all_frames, of_projections, open_coverage
-from slicefarm.sources.files.facts import ids_of
+from slicefarm.sources.files.facts import ids_for_a_range, ids_of
 from slicefarm.sources.files.fills import unlikely_fills
 from slicefarm.sources.files.further_axes import WAYS, WHOLE, Part
 from slicefarm.sources.files.names import may_restart_at
@@ -52,7 +52,12 @@ class Angles:
         self._contents, self._given, self._choices, self._written = contents, given, choices, written
         self._is_projection, self._stored = is_projection, int(is_projection.sum())
         self._references, self._part = references, part
-        ids = None if choices.sinograms else ids_of(contents, borrowed, bool(choices.angle_range))  # They count rows.
+        if choices.sinograms:  # Their numbers count rows.
+            ids = None
+        elif choices.angle_range:
+            ids = ids_for_a_range(contents, borrowed, self._stored, choices)
+        else:
+            ids = ids_of(contents, borrowed)
         self._all_ids, self._ids = ids, ids and ids.keeping(is_projection)
         self._fields = contents.name_fields() if is_projection.all() and not choices.sinograms else []
 
@@ -250,9 +255,9 @@ class Angles:
         return those_that_fit([lost, none_lost] if is_whole else [lost], doubt)
 
     def _ignores_gaps(self, angles: AngleList, ids: FrameIds | None) -> bool:
-        """Whether the list was made from the number of frames, although their ids have gaps."""
+        """Whether the list was made from the number of frames, although their ids show that some were lost."""
         places = places_of(ids, self._stored, len(angles.values))
-        has_gaps = places is None or places[-1] >= self._stored
+        has_gaps = (places is None or places[-1] >= self._stored) and not (ids and ids.ran_on)
         return bool(has_gaps and self._written[-1] < len(angles.values) <= self._stored and is_even(angles.values))
 
     def _in_turn(self, angles: AngleList, may_be_a_log: bool, ids: FrameIds | None) -> Reading:
@@ -286,7 +291,7 @@ class Angles:
                     "first and last angle with --angle-range."
                 )
                 raise invalid(f"{doubt} If none was lost, confirm the list with --angles {name}.")
-            if (places := places_of(ids, stored, len(values))) is None or ignores_gaps:
+            if (places := places_of(ids, stored, len(values))) is None or ignores_gaps or (ids and ids.ran_on):
                 places, note = np.arange(stored), f"The frame numbers have gaps, but {name} is used as it is."
             return Reading(values[self._written], places[self._written], int(places[-1]) + 1).noting(note)
         places = self._certain_places(ids, len(values))

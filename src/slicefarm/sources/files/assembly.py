@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import re
 from collections.abc import Iterable, Mapping
 from pathlib import Path, PurePath
 from typing import Any
@@ -30,7 +29,7 @@ from slicefarm.model.selection import runs
 from slicefarm.sources.dxchange import Recorded
 from slicefarm.sources.files.angle_steps import Indexes
 from slicefarm.sources.files.angles import Angles
-from slicefarm.sources.files.choices import Choices
+from slicefarm.sources.files.choices import FRAME_RANGES, Choices
 from slicefarm.sources.files.contents import AngleList, Contents, Frame, Frames, Stack, listed
 from slicefarm.sources.files.evidence import supported
 from slicefarm.sources.files.facts import Corrections
@@ -54,8 +53,6 @@ from slicefarm.sources.files.views import as_unsigned, on_other_darks
 
 ZEROS_LAST = "The darks come last and hold nothing but zeros, so the dark level is taken as zero."
 SOURCE_FILE = "source_file"
-FRAME_RANGES = re.compile(r"[0-9]{0,9}:[0-9]{0,9}(?:, *[0-9]{0,9}:[0-9]{0,9})*")
-"""As in `--flats 0:4,184:188`, which names some of the file's own projections."""
 _REFERENCES: tuple[FrameKind, ...] = ("flats", "darks")
 
 

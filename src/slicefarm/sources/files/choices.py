@@ -1,5 +1,6 @@
 """What the user says about a file."""
 
+import re
 from typing import Literal
 
 from msgspec import UNSET, UnsetType
@@ -9,6 +10,8 @@ from slicefarm.model.processing import Changes
 from slicefarm.model.scan import FrameKind
 
 AngleUnits = Literal["degrees", "radians"]
+FRAME_RANGES = re.compile(r"[0-9]{0,9}:[0-9]{0,9}(?:, *[0-9]{0,9}:[0-9]{0,9})*")
+"""As in `--flats 0:4,184:188`, which names some of the file's own projections."""
 
 
 class Choices(Changes, frozen=True, kw_only=True):
@@ -38,3 +41,7 @@ class Choices(Changes, frozen=True, kw_only=True):
     metadata: ScanMetadata | UnsetType = UNSET
     reused: frozenset[FrameKind] = frozenset()
     """Flats or darks that the caller takes from an earlier scan. The file's own are not looked at."""
+
+    @property
+    def picks_references(self) -> bool:
+        return any(FRAME_RANGES.fullmatch(text or "") for text in (self.flats, self.darks))

@@ -4,7 +4,7 @@ import bisect
 import contextlib
 import os
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path, PurePath
 from typing import Any, NamedTuple, Protocol
 
@@ -151,11 +151,15 @@ class FrameIds:
     """Then a list of angles in the same file is surely this scan's, however long it is."""
     doubt: str = ""
     """Why frames may be missing at places that are not known."""
+    ran_on: bool = False
+    """Every gap is where a camera may have run unrecorded. With a frame for each angle, none was lost."""
 
     def keeping(self, is_projection: NDArray[np.bool_]) -> "FrameIds":
         if len(numbers := np.array(self.projections)) != len(is_projection):
             return self
-        return FrameIds(numbers[is_projection].tolist(), [*self.others, *numbers[~is_projection]], self.from_camera)
+        return replace(
+            self, projections=numbers[is_projection].tolist(), others=[*self.others, *numbers[~is_projection]]
+        )
 
 
 @dataclass(frozen=True)

@@ -8,14 +8,16 @@ import itertools
 import math
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
 
 import numpy as np
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.flips import FLIPPED_BACK, SIDES
 from slicefarm.model.scan import FrameKind
+from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import Contents, Facts, Flips, Frame, FrameIds, Frames
-from slicefarm.sources.files.places import places_of
+from slicefarm.sources.files.places import places_of, planned_by
 from slicefarm.sources.files.views import flipped, marked, rescaled
 
 IDS_UNUSED = "does not match the projections, so lost frames cannot be told from it."
@@ -35,7 +37,8 @@ def camera_ids(projections: Frames, references: Frames, borrowed: Frames, notes:
     between = {number for number in _ids(borrowed) if ids[0] < number < ids[-1]}
     found = FrameIds(ids, [*listed, *(() if between & {*ids} else between)], from_camera=True)
     is_short = any(projections[len(ids) :])
-    if (steps < 1).any() and (steps > 1).any():
+    between_wraps = np.split(ids, np.flatnonzero(steps < 1) + 1)
+    if len(between_wraps) > 1 and any(have_gaps(FrameIds(some.tolist(), found.others)) for some in between_wraps):
         return FrameIds(
             (), (), doubt=f"The camera's ids in {name} jump to and fro, so frames are lost or out of order."
         )
@@ -58,22 +61,42 @@ def _ids(frames: Frames) -> list[int]:
     return ids
 
 
-def ids_of(contents: Contents, borrowed: Frames, for_a_range: bool = False) -> FrameIds | None:
-    projections = contents.frames("projections")
-    is_numbered = any(frame and frame.facts.id is not None for frame in projections)
-    camera = camera_ids(projections, contents.references(), borrowed, contents.notes) if is_numbered else None
-    if for_a_range and camera and _may_have_run_on(camera, projections):
-        camera = FrameIds((), (), doubt="The camera's ids have gaps, where it either lost frames or ran unrecorded.")
-    return contents.ids_for_a_range(camera) if for_a_range else contents.frame_ids(camera)
+def ids_of(contents: Contents, borrowed: Frames) -> FrameIds | None:
+    return contents.frame_ids(_of_the_camera(contents, borrowed)[0])
 
 
-def _may_have_run_on(ids: FrameIds, frames: Frames) -> bool:
-    """A camera may run between the points of a step scan, or between two files. Only a list's length shows that."""
-    if len(frames) < 2 or (places := places_of(ids, len(frames), None)) is None:
-        return False
+def ids_for_a_range(contents: Contents, borrowed: Frames, count: int, choices: Choices) -> FrameIds | None:
+    """The user may have said that the `count` projections in the file are all."""
+    camera, may_have_run_on = _of_the_camera(contents, borrowed)
+    if not camera or count > len(camera.projections):  # A plan counts those that are yet to come.
+        return contents.ids_for_a_range(camera)
+    fits = count == planned_by(choices.angle_range or (0, 0))
+    if camera.ran_on and (fits or count == choices.planned):
+        contents.notes.append("The camera's ids have gaps, but there is a projection for each angle.")
+        camera = None
+    elif may_have_run_on:
+        doubt = "The camera's ids have gaps, where it either lost frames or ran unrecorded."
+        advice = f" If none was lost, add --planned {count}." * camera.ran_on
+        camera = FrameIds((), (), doubt=doubt + advice)
+    elif fits and have_gaps(camera):
+        doubt = f"The camera's ids show lost frames, but the range is meant for just these {count} projections."
+        camera = FrameIds((), (), doubt=doubt)
+    return contents.ids_for_a_range(camera)
+
+
+def _of_the_camera(contents: Contents, borrowed: Frames) -> tuple[FrameIds | None, bool]:
+    """And whether it may have run unrecorded, as between the points of a step scan, or between two files."""
+    frames = contents.frames("projections")
+    if not any(frame and frame.facts.id is not None for frame in frames):
+        return None, False
+    ids = camera_ids(frames, contents.references(), borrowed, contents.notes)
+    if not ids or (places := places_of(ids, len(frames), None)) is None or places[-1] < len(frames):
+        return ids, False
     sides = [frames[gap : gap + 2] for gap in np.flatnonzero(np.diff(places) > 1).tolist()]
     lists = ((one.facts.all_ids, other.facts.all_ids) for one, other in sides if one and other)
-    return 2 * len(sides) > len(frames) or any(len(one) > 1 and one != other for one, other in lists)
+    between_files = sum(len(one) > 1 and one != other for one, other in lists)
+    ran_on = len(sides) in (len(frames) - 1, between_files)
+    return replace(ids, ran_on=ran_on), 2 * len(sides) > len(frames) or between_files > 0
 
 
 def have_gaps(ids: FrameIds | None) -> bool:

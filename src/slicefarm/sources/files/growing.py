@@ -71,11 +71,13 @@ class Look:
         stack = hdf5.get(file, str(names[0])) if file and len(names) == 1 else None
         return hdf5.is_numbers(stack) and stack.maxshape == stack.shape
 
-    def before_a_gap(self) -> int:
+    def before_a_gap(self, planned: int | None) -> int:
         """How many projections there are before the first one that their ids or names show to be missing."""
         count = len(self.frames("projections"))
-        places = places_of(ids_of(self.contents, ()), count, None)
-        return 0 if places is None else int((places == np.arange(count)).sum())
+        if (places := places_of(ids := ids_of(self.contents, ()), count, None)) is None:
+            return 0
+        is_sound = ids and ids.ran_on and (count == planned or (np.diff(places) > 1).all())
+        return count if is_sound else int((places == np.arange(count)).sum())
 
 
 class Survey(NamedTuple):
@@ -324,7 +326,7 @@ class GrowingScan:
         else:
             whole = {kind: [*look.frames(kind), None].index(None) for kind in kinds}
             whole["projections"] = reach(look.frames("projections")[: whole["projections"]])
-        whole["projections"] = min(whole["projections"], look.before_a_gap())
+        whole["projections"] = min(whole["projections"], look.before_a_gap(self._count))
         files, others = look.contents.projection_names(), (kind for kind in kinds if kind != "projections")
         may_count_on = len(files) == len(look.frames("projections")) and all(all(look.frames(kind)) for kind in others)
         self._counting = Counting.of(files, self._tiffs.paths) if is_dir(self.path) and may_count_on else None

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import re
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
@@ -29,7 +30,7 @@ MAX_LIST = 1 << 22
 _MAX_LINKS = 16
 _LEAST_SPREAD = 0.02
 _UNITS_PER_KEV = {"ev": 1000, "kev": 1}
-_SECONDS = {"": 1, "s": 1, "sec": 1, "second": 1, "seconds": 1, "ms": 1e-3, "us": 1e-6, "µs": 1e-6, "ns": 1e-9}
+_SECONDS = {"": 1, "m": 1e-3, "milli": 1e-3, "u": 1e-6, "μ": 1e-6, "micro": 1e-6, "n": 1e-9, "nano": 1e-9}
 
 
 class Hdf5Files(contextlib.ExitStack):
@@ -267,7 +268,8 @@ def units(dataset: h5py.Dataset) -> str:
 
 def in_seconds(dataset: h5py.Dataset) -> float:
     """Its unit, or NaN if that is no time."""
-    return _SECONDS.get(units(dataset).lower(), np.nan)
+    unit = re.fullmatch(r"(.*?)(?:s|secs?|seconds?)", units(dataset).casefold() or "s")
+    return _SECONDS.get(unit[1], np.nan) if unit else np.nan
 
 
 def is_numbers(node: h5py.HLObject | None) -> TypeGuard[h5py.Dataset]:

@@ -108,7 +108,10 @@ class _Surroundings:
                 else:
                     self.unused.append(f"The detector's {name} is not one image of the frames' size, and is not used.")
         bits = [np.nan_to_num(mask[()], nan=1).astype(np.int64).reshape(shape) & _BAD_BITS for mask in masks]
-        return {"mask": bad} if (bad := np.logical_or.reduce(bits)).any() else {}
+        if (bad := np.logical_or.reduce(bits)).mean() > 0.5:
+            self.unused.append("The detector's pixel_mask marks most pixels, perhaps as good ones, and is not used.")
+            return {}
+        return {"mask": bad} if bad.any() else {}
 
     def ids(self) -> tuple[list[int], dict[str, Any]]:
         """Those of its frames, as far as they are listed. The list may have been laid out ahead, with zeros."""

@@ -11,14 +11,23 @@ from slicefarm.sources.files import names
 
 _WHEN = "before|after|pre|post|start|end|begin|initial|final|opening|closing|first|last|middle|mid|between"
 _EXPOSURE = re.compile(r"(?<![0-9])(?<![0-9]m)[0-9]+(?:[.p][0-9]+)?[ _]?(?:[mu]?s|m?sec)(?![a-z])", re.I)
-_DIGITS = re.compile(r"[0-9]+")
+_NUMBERED = re.compile(r"([a-z]*)[^a-z0-9]*([0-9]+)")
+_CLOCK = re.compile(r"(?<!\d)(?:20\d\d(?:\D?\d\d){2}\D\d\d(?:\D?\d\d){2}|\d\d(?:\D\d\d){2})(?!\d)")
 _FLATS = re.compile(r"(?:flat|white)(?:field)?s?|ff|ob")
 
 
 def name_several_scans(found: Sequence[PurePath], projections: Sequence[PurePath]) -> bool:
-    """Whether several have a number that all the projections have, such as the 5 of `s5_0001`, and others not."""
-    each = [set(_DIGITS.findall(str(name))[:-1]) for name in found]  # The last one counts them.
-    common = set(_DIGITS.findall(str(projections[0]))) & set(_DIGITS.findall(str(projections[-1])))
+    """Whether several have a label that all the projections have, such as the `s5` of `s5_0001`, and others not.
+
+    A clock may reach the projections' minute among them. It is passed over if one counter runs through them all.
+    """
+    are_counted = any(map(names.counts_through, names.changing_numbers(found)))
+
+    def numbers(name: PurePath) -> list[tuple[str, str]]:
+        return _NUMBERED.findall((_CLOCK.sub("0", str(name)) if are_counted else str(name)).lower())
+
+    each = [set(numbers(name)[:-1]) for name in found]  # The last one counts them.
+    common = set(numbers(projections[0])) & set(numbers(projections[-1]))
     return any(1 < sum(number in own for own in each) < len(found) for number in common)
 
 

@@ -214,7 +214,7 @@ class KeyedFrames(Contents):
     @functools.cached_property
     def _key(self) -> h5py.Dataset | None:
         field = PurePath(self._data_name.removesuffix("/value"))
-        beside = [str(field.with_name("image_key"))] * (field.name == "data")
+        beside = [str(field.with_name("image_key"))] * (field.name == "data" and not self._choices.picks_references)
         return self._dataset(self._choices.image_key, f"{_DETECTOR}/image_key", "data/image_key", *beside)
 
     @functools.cached_property

@@ -22,8 +22,8 @@ from slicefarm.model.series import NOT_FOR_SERIES
 from slicefarm.sources.files import hdf5, hdf5_lists, hdf5_search, tiff
 from slicefarm.sources.files.angle_text import read_angles
 from slicefarm.sources.files.angles import OF_ONE_STEP
-from slicefarm.sources.files.assembly import FRAME_RANGES, assemble
-from slicefarm.sources.files.choices import Choices
+from slicefarm.sources.files.assembly import assemble
+from slicefarm.sources.files.choices import FRAME_RANGES, Choices
 from slicefarm.sources.files.contents import AngleList, Contents, Frames, listed, reading
 from slicefarm.sources.files.coverage import of_projections
 from slicefarm.sources.files.dxchange import Dxchange, is_dxchange

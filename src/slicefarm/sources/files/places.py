@@ -48,6 +48,14 @@ def lost_at_the_start(ids: FrameIds, missing: int) -> int | None:
     return int(before) if before + (after or 0) == missing else None
 
 
+def planned_by(ends: tuple[float, float]) -> int:
+    """A range that ends one step short of some half turns gives its own count: `0 179.9` is meant for 1,800. Else 0."""
+    span = abs(ends[1] - ends[0])
+    step = -span % 180
+    meant = span / step + 1 if 0 < step < span else 0
+    return round(meant) if abs(meant - round(meant)) < 1e-3 else 0
+
+
 def places_in_range(field: NameField, ends: tuple[float, float], are_angles: bool) -> Indexes | None:
     """By numbers in the names that span the range, perhaps modulo 360. None if they do not, and may be no angles."""
     values, low, rounding = np.array(field.values), min(ends), 10.0**-field.decimals

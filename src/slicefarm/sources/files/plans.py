@@ -7,7 +7,7 @@ import numpy as np
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import assumed_center
 from slicefarm.sources.files.angle_steps import TURN_RAD, while_moving
-from slicefarm.sources.files.assembly import FRAME_RANGES, SOURCE_FILE
+from slicefarm.sources.files.assembly import SOURCE_FILE
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents
 
@@ -23,7 +23,7 @@ _BLANKS = {"skip_flats", "skip_projections", "blank_projections"}
 
 def planned_projections(contents: Contents, given: AngleList | None, there: int, choices: Choices) -> int | None:
     """A list may grow with the frames. It is taken for the plan if it covers a scan, and is ahead of those `there`."""
-    if any(FRAME_RANGES.fullmatch(text or "") for text in (choices.flats, choices.darks)):
+    if choices.picks_references:
         return None
     if not given and (rotation := contents.rotation()) and rotation.count:
         return rotation.count

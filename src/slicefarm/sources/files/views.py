@@ -1,5 +1,6 @@
 """Other views of stored frames: flipped, unsigned, masked, on other darks, at another time, or across sinograms."""
 
+import itertools
 from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
@@ -46,15 +47,20 @@ def as_unsigned(frames: Iterable[Frame]) -> list[Frame]:
     ]
 
 
-def marked(frames: Sequence[Frame], bad: NDArray[np.bool_], dtype: str) -> list[Frame]:
-    """The `bad` pixels have measured nothing."""
+def marked(darks: Sequence[Frame], bad: NDArray[np.bool_], dtype: str) -> list[Frame]:
+    """The `bad` pixels have measured nothing. Darks that were never written stay zeros, so the engine knows them."""
+    blank = [dark.is_blank() for dark in darks]
+    are_unwritten = 0 < sum(blank) <= sum(bool(np.median(dark.read())) for dark in darks if any(blank))
 
     def mark(pixels: Pixels, rows: slice) -> Pixels:
         convert(pixels, out := np.empty(pixels.shape, dtype))
         out[bad[rows]] = np.nan if out.dtype.kind == "f" else np.iinfo(dtype).max
         return out
 
-    return [Frame(_View(frame.stack, mark, dtype), frame.number) for frame in frames]
+    return [
+        dark if is_blank and are_unwritten else Frame(_View(dark.stack, mark, dtype), dark.number)
+        for dark, is_blank in zip(darks, blank, strict=True)
+    ]
 
 
 def rescaled(frames: Sequence[Frame], gain: Pixels | float, shift: Pixels | float) -> list[Frame]:
@@ -68,8 +74,12 @@ def rescaled(frames: Sequence[Frame], gain: Pixels | float, shift: Pixels | floa
     return [frame if frame.is_blank() else frame._replace(stack=_View(frame.stack, change)) for frame in frames]
 
 
-def _mean(frames: Sequence[Frame]) -> Pixels:
-    return np.asarray(sum(frame.read().astype(np.float64) / len(frames) for frame in frames))
+def _mean(darks: Sequence[Frame]) -> Pixels:
+    """The engine has not screened them yet, and one may be lit or never written."""
+    levels = np.array([np.median(dark.read()) for dark in darks] or [0])
+    is_usual = np.abs(levels - (usual := np.median(levels))) <= abs(usual) / 2
+    darks = list(itertools.compress(darks, is_usual)) or darks
+    return np.asarray(sum(dark.read().astype(np.float64) / len(darks) for dark in darks))
 
 
 def on_other_darks(flats: Sequence[Frame], own: Sequence[Frame], darks: Sequence[Frame]) -> list[Frame]:

@@ -18,6 +18,7 @@ from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import Contents, Frame
 from slicefarm.sources.files.file_scan import FileScan
 from slicefarm.sources.files.further_axes import Selection
+from slicefarm.sources.files.places import planned_by
 from slicefarm.sources.files.tiff import is_tiff
 from slicefarm.sources.files.tiff_pages import described_images, frames_in
 
@@ -31,6 +32,8 @@ _AROUND = 4
 def require_one_scan(scan: FileScan, contents: Contents, stored: int, choices: Choices) -> None:
     """`stored` also counts the flats and darks that are picked from the projections' stack."""
     count = scan.settings.angles + scan.settings.lost_frames
+    if (choices.pick_projections or choices.turn is not None) and choices.planned != count:  # It may be cut short.
+        count = stored + scan.settings.lost_frames
     if choices.planned not in (None, count, stored):
         raise invalid(
             f"{contents.name} has {count} projections, but --planned is {choices.planned}. If it is a part of the "
@@ -39,7 +42,7 @@ def require_one_scan(scan: FileScan, contents: Contents, stored: int, choices: C
         )
     if choices.planned or not choices.angle_range or choices.sinograms or contents.recorded():
         return
-    if (meant := _planned_by(choices.angle_range)) == count:
+    if (meant := planned_by(choices.angle_range)) == count:
         return
     frames = [scan.frame("projections", index) for index in range(scan.settings.angles)]
     is_one_file = len({frame.stack.path for frame in frames}) == 1
@@ -52,14 +55,6 @@ def require_one_scan(scan: FileScan, contents: Contents, stored: int, choices: C
             f"early or lost its last frames, give the last angle that it reached. Only if these {count} do cover the "
             f"range, add --planned {count}."
         )
-
-
-def _planned_by(ends: tuple[float, float]) -> int:
-    """A range that ends one step short of some half turns gives its own count: `0 179.9` is meant for 1,800. Else 0."""
-    span = abs(ends[1] - ends[0])
-    arc = 180 * math.ceil(span / 180)
-    meant = arc / (arc - span) if arc > span else 0
-    return round(meant) if abs(meant - round(meant)) < 1e-3 else 0
 
 
 def _doubts(named: Path, scan: FileScan, frames: Sequence[Frame], choices: Choices) -> Iterator[str]:

@@ -61,6 +61,8 @@ Twelve patterns of ids in eleven layouts and sets of flags, none with a lost fra
 | `--flats 2:4` with an `image_key` beside the stack | The ranges counted only the key's projections | The key is not looked for |
 | Flats whose clock reaches the projections' minute, or `flat_1` beside `s1` | Refused as several scans | Read |
 
+An older fault turned up too. A reference cycle kept linked files open after a look at a growing scan, so HDF5 showed none of their new frames until Python next collected garbage.
+
 Sending the darks twice, plain and marked, would keep their counts at bad pixels. It was not built: it halves the limit of darks, and a re-run's own `--skip-darks` would mix the two.
 
 ## Guesses that went

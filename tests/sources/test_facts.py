@@ -230,6 +230,17 @@ def test_a_followed_scan_passes_a_gap_between_two_files_once_all_its_frames_have
     assert (sent(11), sent(12)) == (6, 12)
 
 
+@pytest.mark.parametrize("storage", [{}, {"chunks": (2, 5, 7), "compression": "lzf"}])
+def test_a_look_leaves_no_linked_file_open_which_would_hide_its_new_frames(h5, storage, monkeypatch):
+    monkeypatch.setattr("slicefarm.sources.files.growing.Look.has_a_writer", True)
+    camera = write_hdf5(h5.with_name("camera.h5"), {"data": {"data": PROJECTIONS[:4], **storage}})
+    growing = GrowingScan(dxchange(h5, data=h5py.ExternalLink(camera.name, "/data")), Choices(), {"projections": 12})
+    plan, slots = growing.survey().plan, [("projections", k) for k in range(12)]
+    for count in 6, 12:
+        write_hdf5(camera, {"data": {"data": PROJECTIONS[:count], **storage}})  # It fails if the file is open.
+        assert list(dict(growing.whole_frames(plan, slots))) == slots[:count]
+
+
 def test_a_followed_folder_that_has_lost_a_frame_already_has_a_plan(tmp_path):
     tagged_tiffs(tmp_path, [5, 6, 7, 9], PROJECTIONS[:4])
     assert GrowingScan(tmp_path, Choices(**RANGE), {"projections": 12}).survey().plan

@@ -6,7 +6,6 @@ another scan than was planned, so they are compared with it before the last fram
 """
 
 import contextlib
-import functools
 import itertools
 import math
 from collections.abc import Callable, Collection, Generator, Iterable, Iterator, Mapping
@@ -53,11 +52,14 @@ class Look:
     def __init__(self, opening: Opening, files: hdf5.Hdf5Files, choices: Choices) -> None:
         self.opening, self._files, self._choices = opening, files, choices
         self.contents = opening.contents(choices)
-        self.frames = functools.cache(self._frames)
+        self._frames: dict[FrameKind, Frames] = {}
 
-    def _frames(self, kind: FrameKind) -> Frames:
-        borrowed = self.opening.borrowed(kind, self.contents, self._choices)
-        return self.contents.frames(kind) if borrowed is None else borrowed
+    def frames(self, kind: FrameKind) -> Frames:
+        """No cached method, whose cycle would keep linked files open. HDF5 shows nothing new of an open file."""
+        if kind not in self._frames:
+            borrowed = self.opening.borrowed(kind, self.contents, self._choices)
+            self._frames[kind] = self.contents.frames(kind) if borrowed is None else borrowed
+        return self._frames[kind]
 
     @property
     def has_a_writer(self) -> bool:

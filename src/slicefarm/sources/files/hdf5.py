@@ -49,6 +49,7 @@ class Hdf5Files(contextlib.ExitStack):
         self.unpackers = self.enter_context(ThreadPoolExecutor(READERS))
         # Two, since threads straddle the end of a slab.
         self._slabs = functools.lru_cache(2)(lambda read, frames, rows: read(frames, rows))
+        self.callback(self._slabs.cache_clear)  # Or its datasets would keep linked files open.
         self.chunks_by_first_axis = functools.lru_cache(1)(_chunks_by_first_axis)
         self._reading_slab = threading.RLock()  # Sinograms may be read from slabs in their turn.
 

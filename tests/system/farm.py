@@ -202,8 +202,8 @@ class Farm:
             async with open_ledger(config, Node(name="test", port=1, data_dir=folder)) as ledger:
                 await ledger.transact(delete_prefixes=["spares/"])
 
-        with tempfile.TemporaryDirectory() as folder:
-            run_loop(drop(folder))
+        with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(1) as thread:
+            thread.submit(run_loop, drop(folder)).result()  # A browser's driver may have a loop in this one.
 
     def signal(self, name, number):
         os.killpg(self.nodes[name]["pid"], number)

@@ -78,7 +78,7 @@ def test_the_page_says_when_stores_or_coordinators_are_silent_and_recovers(start
     farm.kill("store-0")
     farm.kill("store-1")
     page.reload()
-    expect(page.get_by_text("No store that holds this")).to_be_visible()
+    expect(page.get_by_role("region", name="Slice").get_by_text("No store that holds this")).to_be_visible()
     farm.restart("store-0")
     expect(page.get_by_role("heading", name="Row 5, final")).to_be_visible()
     expect(page.get_by_role("button", name="Enlarge")).to_have_count(2)  # Both cuts are back, with every pixel.

@@ -22,10 +22,10 @@ LOSSES = {"empty": _WITH_DISK, "old": _WITH_DISK, "flip": _STORE, "flip_lines": 
 ON_MEMBERS: dict[str, tuple[Role, ...]] = {"join": ("store", "coordinator"), "leave": ("store", "coordinator")}
 """They need the larger layout. After them, a rebuild would need new files of configuration."""
 TARGETS = ON_PROCESSES | ON_THE_NETWORK | ON_DISKS | LOSSES | ON_MEMBERS
-SENDERS = ("detector", "scientist", "program", "rivals", "wide", "series")
+SENDERS = ("detector", "scientist", "program", "rivals", "wide", "series", "short_series")
 """A run has one of these at least."""
 WORK = (*SENDERS, "readers", "tokens", "drains", "rebuild", "rollback")
-_RARER = {"wide": 0.2, "series": 0.5, "rebuild": 0.5, "rollback": 0.3, "tokens": 0.5}
+_RARER = {"wide": 0.2, "series": 0.5, "short_series": 0.3, "rebuild": 0.5, "rollback": 0.3, "tokens": 0.5}
 _MOST_LOSSES = 2
 _LONG_SHARE, _LONG_S = 0.03, (10, 35)
 """Such a fault outlasts most of the timers in docs/architecture.md."""

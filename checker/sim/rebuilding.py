@@ -13,7 +13,10 @@ from checker.sim.rig import Rig
 from checker.sim.work import Work
 from checker.workload.client import Client
 from checker.workload.detector import Detector
+from checker.workload.readers import POLL_S
+from slicefarm.client import AsyncClient
 from slicefarm.ledger.protocol import ACCEPT_LOSS_FILE
+from slicefarm.model.errors import Problem
 
 _Withheld = dict[Detector, list[str]]
 """The frames that each has yet to send."""
@@ -35,7 +38,13 @@ async def lose_and_rebuild(rig: Rig, client: Client, work: Work, backup: Content
     await _until_the_loss(listed, withheld, rng)
     start_s = client.history.now_s()
     _lose_the_ledger(rig, backup if rng.random() < 0.5 else None, has_power=rng.random() < 0.5)
+    if rng.random() < 0.4:
+        kernel.note(f"FAULT {(store := rng.choice(rig.role('store')).name)} has lost its disk too.")
+        rig.disks[store].put_back({})
+    rig.start()
     async with rig.client() as operator:
+        if rng.random() < 0.4:
+            await _interrupt_a_rebuild(rig, operator, rng)
         if (rebuilt := await operator.rebuild()).lacking or rebuilt.left or rebuilt.renamed:
             kernel.fail(f"The rebuild is not whole: {rebuilt}")
         names = [node.name for node in rig.joined]
@@ -44,10 +53,18 @@ async def lose_and_rebuild(rig: Rig, client: Client, work: Work, backup: Content
             await (await detector.retake()).stream(frames, untidy=False)
         await asyncio.gather(*(detector.stream(frames, untidy=True) for detector, frames in withheld.items()))
         await asyncio.gather(*(operator.wait(detector.scan.name) for detector in detectors))
+        await asyncio.gather(*(_archived_again(operator, made.name) for made in work.group.catalog))
     await asyncio.gather(*(detector.contest() for detector in detectors))
     if series:
         await series.send(rng.randint(0, 2))
         await series.finish()
+
+
+async def _archived_again(operator: AsyncClient, scan: str) -> None:
+    """A backup may be from before its archiving, which is then done once more."""
+    with contextlib.suppress(Problem):  # The judge sees to a scan that is gone.
+        while (await operator.status(scan)).archive == "asked":
+            await asyncio.sleep(POLL_S)
 
 
 async def _until_the_loss(listed: list[tuple[Client, str]], withheld: _Withheld, rng: random.Random) -> None:
@@ -95,4 +112,14 @@ def _lose_the_ledger(rig: Rig, backup: Contents | None, has_power: bool) -> None
         rig.disks[member.name].put_back({COPY_FILE: b""} if backup else {})
     (rig.disks[member.name].root / ACCEPT_LOSS_FILE).touch()
     rig.quorum.contents = backup or Contents()
+
+
+async def _interrupt_a_rebuild(rig: Rig, operator: AsyncClient, rng: random.Random) -> None:
+    await rig.ready()
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(rng.uniform(0, 0.3)):
+            await operator.rebuild()
+    kernel.note("FAULT The coordinators are killed.")
+    for coordinator in rig.role("coordinator"):
+        rig.kill(coordinator.name)
     rig.start()

@@ -23,6 +23,7 @@ from checker.workload.readers import browse, probe_slices, probe_status, read_fr
 from checker.workload.scans import Maker, Pixels, Scan, digest, interlaced, noisy_scan, stack, uneven_scan
 from checker.workload.scientist import ENDINGS, Scientist
 from checker.workload.sharing import drain_by_turns, lend_tokens, trespass
+from checker.workload.short_series import cancel_amid_flats
 from slicefarm import engine
 from slicefarm.model.scan import FRAME_KINDS, ScanSettings
 from slicefarm.model.sectors import LEAST_ANGLES, LEAST_COLUMNS, with_found_center
@@ -39,6 +40,7 @@ class Work:
         self.group = Group("sim", client)
         self._makers: list[Callable[[], list[Maker]]] = []
         self._detectors: list[Detector] = []
+        self._cancelled: list[Scan] = []
         self._numbers = itertools.count()
         self.series: series.Sender | None = None
         self._revoked: list[tuple[Client, Scan]] = []
@@ -86,7 +88,7 @@ class Work:
                 await asyncio.sleep(0.1)
 
     async def read_frames(self) -> None:
-        await asyncio.gather(*(read_frames(self._client, scan) for scan in self.group.scans))
+        await asyncio.gather(*(read_frames(self._client, scan) for scan in self.group.scans + self._cancelled))
 
     async def references(self) -> list[Reference]:
         return [await maker(_reconstruct) for makers in self._makers for maker in makers()]
@@ -129,6 +131,9 @@ class Work:
         self.group.catalog.append(scan := self.some_scan("rivals"))
         winner = await Detector(self._client, scan, self._fork()).race_a_retake()
         self._makers.append(lambda: [winner.reference])
+
+    async def _short_series(self) -> None:
+        self._cancelled.append(await cancel_amid_flats(self._client, self._name("short"), self._fork()))
 
     async def _scientist(self) -> None:
         scientist = Scientist(self._client, self.some_scan("scientist"), self.group.catalog, self._fork())

@@ -215,6 +215,56 @@ async def test_a_file_carries_on_what_another_program_began_with_its_projections
     assert await held(client, scan) == File().pixels()
 
 
+class FileWithABlank(File):
+    """Its detector lost the first projection, and left zeros."""
+
+    def read_band(self, kind, frames, rows):
+        return super().read_band(kind, frames, rows) * ((kind, frames[0]) != PROJECTIONS[0])
+
+
+@pytest.mark.parametrize("begun_by", ["submit", "another program"])
+async def test_a_blank_first_projection_does_not_make_two_files_one_acquisition(client, scan, begun_by):
+    first = FileWithABlank()
+    await (begin(client, scan, first, []) if begun_by == "submit" else client.open(scan, SETTINGS, "its own name"))
+    for frame in (saved := [*REFERENCES, PROJECTIONS[0]]):
+        await client.put_frame(scan, *frame, read_frame(first, *frame))
+    with pytest.raises(Problem, match="holds the acquisition"):
+        await send_file(client, scan, FileWithABlank(PROJECTIONS))
+    assert await held(client, scan) == first.pixels(saved)
+    if begun_by == "submit":
+        await send_file(client, scan, first)
+        assert await held(client, scan) == first.pixels()
+
+
+async def begin(client, scan, file, frames):
+    """As `submit` does. The client can then go on for it."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(submission, "send_rounds", lambda *_: asyncio.sleep(0))
+        await send_file(client, scan, file)
+    for frame in frames:
+        await client.put_frame(scan, *frame, read_frame(file, *frame))
+
+
+@pytest.mark.parametrize("differing", [PROJECTIONS[40:], REFERENCES[4:], REFERENCES[1:2]])
+async def test_a_file_that_only_begins_like_one_that_is_being_sent_adds_nothing(client, scan, differing):
+    await begin(client, scan, File(), saved := PROJECTIONS[:9])
+    with pytest.raises(Problem, match="holds the acquisition"):
+        await send_file(client, scan, File(differing))
+    assert await held(client, scan) == File().pixels(saved)
+    await send_file(client, scan, File())
+    assert await held(client, scan) == File().pixels()
+
+
+async def test_a_file_whose_end_was_mended_finishes_its_stalled_scan(start_farm, scan):
+    farm = await asyncio.to_thread(start_farm, workers=1, stall_after_s=2)
+    async with AsyncClient.from_file(farm.file) as client:
+        await begin(client, scan, File(), PROJECTIONS[:9])
+        stalled = {"state": "stalled", "saved_frames": 9}.items()
+        await asyncio.to_thread(eventually, lambda: farm.get(scan_path(scan)).json().items() >= stalled)
+        await send_file(client, scan, mended := File(PROJECTIONS[-1:]))
+        assert await held(client, scan) == mended.pixels()
+
+
 @pytest.mark.parametrize("differing", [PROJECTIONS, PROJECTIONS[40:], REFERENCES[3:]])
 async def test_of_two_files_that_start_together_one_gets_the_whole_scan(client, cluster_file, scan, differing):
     [winner] = await race(cluster_file, scan, [File(), File(differing)])

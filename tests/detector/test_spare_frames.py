@@ -24,7 +24,7 @@ class Writer:
         self.whole_s = {frame: time.monotonic() + at * interval_s for at, frame in enumerate(FRAMES, 24 - len(FRAMES))}
 
     def whole_frames(self, planned, wanted):
-        yield from ((frame, np.zeros(1)) for frame in wanted if self.whole_s[frame] <= time.monotonic())
+        yield from ((frame, np.ones(1)) for frame in wanted if self.whole_s[frame] <= time.monotonic())
 
 
 class Cluster:

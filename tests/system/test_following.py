@@ -12,6 +12,7 @@ import pytest
 import tifffile
 from msgspec.structs import replace
 
+from slicefarm.detector.joining import acquisition_of
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
 from tests.sources.scan_files import Read, write_hdf5
 from tests.system import writers
@@ -112,6 +113,18 @@ def test_a_silent_writer_leaves_an_unfinished_scan_that_the_same_command_carries
         run.until_saved(14)
         run.write()
     assert run.has_the_files_slices()
+
+
+def test_a_followed_scan_that_begins_with_a_blank_is_known_by_its_next_projection(run, monkeypatch):
+    monkeypatch.setitem(writers.FRAMES, "projections", projections := writers.FRAMES["projections"].copy())
+    projections[0] = 0
+    run.start(writers.tiffs)
+    run.write(11)
+    run.follow()
+    run.until_saved(6)
+    assert run.status()["acquisition"] == acquisition_of(projections[1])
+    tifffile.imwrite(run.path / "rock_projections_1.tif", projections[1] + 1)
+    assert "has been taken again" in run.said(1)
 
 
 def test_a_file_that_is_not_written_in_swmr_mode_is_waited_for(run):

@@ -23,7 +23,14 @@ from msgspec.structs import replace
 
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
-from slicefarm.detector.joining import acquisition_of, declarations, saved_frames, take_over, with_recipe_of
+from slicefarm.detector.joining import (
+    acquisition_in,
+    acquisition_of,
+    declarations,
+    saved_frames,
+    take_over,
+    with_recipe_of,
+)
 from slicefarm.detector.schedule import Frame, frames_of
 from slicefarm.detector.stream import frames_held
 from slicefarm.detector.submission import send_rounds, vet_frames, when_there_is_room
@@ -164,12 +171,12 @@ class Follower:
     async def send_finished(self, guard: Guard, on_new: Callable[[], Awaitable[object]] | None = None) -> ScanSettings:
         """It carries on with a scan that was begun while the file was being written."""
         await self.vet(source := guard.source)
-        self._acquisition = acquisition_of(await asyncio.to_thread(guard.read, "projections", 0))
+        self._acquisition = own = await asyncio.to_thread(acquisition_in, guard.read, source.settings)
         settings, is_new = await self._open(replace(source.settings, deadline_s=MAX_DEADLINE_S), source.jitters)
         if is_new and on_new:
             await on_new()
         await send_rounds(
-            self._client, self._scan, source, settings, is_new, self._count, source.readers, self._reuse, guard
+            self._client, self._scan, source, settings, own, is_new, self._count, source.readers, self._reuse, guard
         )
         return settings
 
@@ -230,8 +237,7 @@ class Follower:
         """As for a finished file, the saved frames are compared first, and the last waits for all others."""
         settings, is_new = await self._open(planned.settings, planned.jitters)
         await self._record(False)
-        await self._send(planned, [("projections", 0)], holds_last=True)  # That only waits for it.
-        await self._client.open(self._scan, settings, acquisition_of(self._held.pop()[1]))
+        await self._client.open(self._scan, settings, acquisition := await self._name_acquisition(planned))
         declared = replace(planned.settings, metadata=settings.metadata)
         if settings.metadata and planned.settings.metadata:  # The finished files are read with today's flags.
             said = {key: value for key, value in settings.metadata.items() if key in planned.settings.metadata}
@@ -241,7 +247,7 @@ class Follower:
         if not is_new:
             saved.update(await saved_frames(self._client, self._scan, settings))
             await self._send(planned, [frame for frame in own if frame in saved], holds_last=False)
-            await take_over(self._client, self._scan, settings, saved)
+            await take_over(self._client, self._scan, settings, acquisition, saved)
         await self._reuse.send_frames(self._client, self._scan, settings)
         async with together() as tasks:
             is_judged, self._put_s = asyncio.Event(), time.monotonic()
@@ -259,6 +265,14 @@ class Follower:
         while self._held:
             await self._put(*self._held.pop(0))
         return settings
+
+    async def _name_acquisition(self, planned: FileScan) -> str:
+        """Waits for a projection that is not blank. It sends nothing, since each frame is its list's last."""
+        for frame in frames_of(planned.settings, ("projections",)):
+            await self._send(planned, [frame], holds_last=True)
+            if (pixels := self._held.pop()[1]).any():
+                break
+        return acquisition_of(pixels)
 
     async def _send_spares(self, is_judged: asyncio.Event, but: list[Frame]) -> None:
         while not is_judged.is_set():

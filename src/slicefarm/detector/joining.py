@@ -2,20 +2,24 @@
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Literal
 
+import numpy as np
 from msgspec import UNSET
 from msgspec.structs import fields, replace
 
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
 from slicefarm.detector.schedule import Frame, frames_of
+from slicefarm.detector.stream import FrameReader
 from slicefarm.model.blanks import without_notes_on_blanks
 from slicefarm.model.errors import Problem
 from slicefarm.model.processing import SETTINGS, given
 from slicefarm.model.recipe import Recipe, lent_note
-from slicefarm.model.scan import FrameKind, ScanSettings
+from slicefarm.model.records import digest_of
+from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.comparison import digest_of_pixels
 from slicefarm.sources.files.plans import NO_MATTER, unlike
@@ -60,17 +64,35 @@ def declarations(
 
 
 def acquisition_of(first_projection: Pixels) -> str:
-    """Flats and darks would not do, since different acquisitions often share them."""
+    """Of frames that are still to come. Blanks, flats and darks would not do, since acquisitions often share them."""
     return digest_of_pixels(first_projection)
 
 
-async def take_over(client: AsyncClient, scan: str, settings: ScanSettings, compared: Iterable[Frame]) -> None:
-    """Carries on under the name that another program gave to this acquisition.
+def acquisition_in(read: FrameReader, settings: ScanSettings) -> str:
+    """A finished file's name begins as a follower's does. It goes on, since a retake may have left old first frames."""
+    lit = (pixels for index in range(settings.angles) if (pixels := read("projections", index)).any())
+    first = next(itertools.chain(lit, [np.zeros(0)]))
+    lasts = (digest_of_pixels(read(kind, settings.count(kind) - 1)) for kind in FRAME_KINDS if settings.count(kind))
+    return f"{acquisition_of(first)}-{digest_of(''.join(lasts).encode())}"
+
+
+async def take_over(
+    client: AsyncClient, scan: str, settings: ScanSettings, own: str, compared: Iterable[Frame]
+) -> None:
+    """Carries on under the name that a follower or another program gave to this acquisition.
 
     The stores have found the `compared` frames, which are all that the scan has, to be this sender's own.
+    Only a projection that is not blank shows that they are of one taking.
     """
-    if any(kind == "projections" for kind, _ in compared) and (bound := (await client.status(scan)).acquisition):
-        await client.open(scan, settings, bound)
+    status, beginning = await client.status(scan), own.partition("-")[0]
+    if (bound := status.acquisition or own) == own or status.state not in ("acquiring", "stalled"):
+        return
+    if bound.startswith(f"{beginning}-") and status.state != "stalled":
+        return  # A file that ends otherwise may still be sending, so it is not just this one before it was mended.
+    for kind, index in compared:
+        if bound == beginning or (kind == "projections" and (await client.frame(scan, kind, index, settings)).any()):
+            await client.open(scan, settings, bound)
+            return
 
 
 async def saved_frames(client: AsyncClient, scan: str, settings: ScanSettings) -> list[Frame]:

@@ -1,6 +1,6 @@
 """Sending a file. It has no clock, so it can wait for room, and goes as fast as the cluster takes it.
 
-Its acquisition is named after its first projection, so another file's frames are refused. But a file may have been
+Its acquisition is named after its first and last frames, so another file's are refused. But a file may have been
 mended since it was begun, and only a store can say whether a slot's pixels are the file's own: it refuses others.
 So a file goes in *rounds*, each acknowledged whole before the next begins:
 
@@ -24,7 +24,7 @@ from msgspec import UNSET
 
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
-from slicefarm.detector.joining import acquisition_of, saved_frames, take_over
+from slicefarm.detector.joining import acquisition_in, saved_frames, take_over
 from slicefarm.detector.schedule import Exposure, Frame, frames_of
 from slicefarm.detector.stream import FrameReader, stream
 from slicefarm.engine.check import check_scan, refuse_mixed_up_frames, refuse_wrong_angles, report_of
@@ -92,7 +92,7 @@ async def send_file(
 ) -> None:
     """Returns once every frame is saved. Running it again carries on with the same scan. Files need their `guard`."""
     settings = await _own_settings(client, source, reuse)
-    acquisition = acquisition_of(await asyncio.to_thread(_reader(source, guard), "projections", 0))
+    acquisition = await asyncio.to_thread(acquisition_in, _reader(source, guard), source.settings)
     try:
         is_new = await when_there_is_room(lambda: client.open(scan, settings, acquisition))
     except Problem as problem:
@@ -100,7 +100,7 @@ async def send_file(
             raise
         settings = await declared_settings(client, scan, source, reuse)
         is_new = await when_there_is_room(lambda: client.open(scan, settings, acquisition))
-    await send_rounds(client, scan, source, settings, is_new, on_acknowledged, readers, reuse, guard)
+    await send_rounds(client, scan, source, settings, acquisition, is_new, on_acknowledged, readers, reuse, guard)
 
 
 async def send_rounds(
@@ -108,6 +108,7 @@ async def send_rounds(
     scan: str,
     source: Source,
     settings: ScanSettings,
+    acquisition: str,
     is_new: bool,
     on_acknowledged: Callable[[], object],
     readers: int,
@@ -126,7 +127,7 @@ async def send_rounds(
         own = [Exposure(kind, index, due_s=0.0) for kind, index in frames if kind not in reuse.lenders]
         await stream(client, scan, settings, own, read, time.time(), on_acknowledged, readers, measured_deg)
         if frames is saved:
-            await take_over(client, scan, settings, saved)
+            await take_over(client, scan, settings, acquisition, saved)
 
 
 def _reader(source: Source, guard: Guard | None) -> FrameReader:

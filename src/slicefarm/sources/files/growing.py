@@ -39,7 +39,6 @@ from slicefarm.sources.source import Pixels, read_frame
 
 _Whole = Callable[[FrameKind, int], Frame | None]
 """Gives a frame of the files, if it is whole."""
-_FIRST: Slot = "projections", 0
 _OPEN = "Its writer has not closed it."
 _THETA_S, _THETA_SHARE = 45, 1 / 6
 """Angles may be added to a closed file. They get most of the usual deadline, or more with a long `quiet_s`."""
@@ -114,7 +113,8 @@ class GrowingScan:
         self.digests: dict[Slot, str] = {}
         """Of the frames that `whole_frames` has given."""
         self.is_retaken = False
-        """The first projection is no longer the one that was given. No more frames are given then."""
+        """The first projection with any light is no longer the one that was given. No more frames are given then."""
+        self._first_lit: Slot | None = None
         self.may_get_theta = False
         """Its plan came from rotation settings, and a list of angles may yet replace them."""
         self._reached = Stamps()
@@ -288,11 +288,13 @@ class GrowingScan:
             is_more = not self._wanted.issuperset(wanted)  # Flats that are there already may then be among them.
             self._wanted = set(wanted)
             whole = (None if is_more else self._counted_on()) or self._whole(looking.enter_context(self._look()))
-            if _FIRST in self.digests and (pixels := self._read(scan, whole, _FIRST)) is not None:
-                self.is_retaken |= digest_of_pixels(pixels) != self.digests[_FIRST]
+            if self._first_lit and (pixels := self._read(scan, whole, self._first_lit)) is not None:
+                self.is_retaken |= digest_of_pixels(pixels) != self.digests[self._first_lit]
             for slot in () if self.is_retaken else wanted:
                 if (pixels := self._read(scan, whole, slot)) is not None:
                     self.digests[slot] = digest_of_pixels(pixels)
+                    if not self._first_lit and slot[0] == "projections" and pixels.any():
+                        self._first_lit = slot
                     yield slot, pixels
 
     def _read(self, scan: FileScan, whole: _Whole, slot: Slot) -> Pixels | None:

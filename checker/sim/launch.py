@@ -57,11 +57,12 @@ def simulate(
     jobs: int = 1,
     logs: bool = False,
     traces: Path | None = None,
+    environment: Mapping[str, str] = {},
 ) -> Iterator[Outcome]:
     """In the order of the seeds. With `logs`, all that the nodes log goes to standard error."""
     with tempfile.TemporaryDirectory(prefix="slicefarm-sim-", dir=_MEMORY) as folder:
         job = Job(scenario, dict(arguments), list(seeds), jobs, folder, logs, str(traces.resolve()) if traces else None)
-        command, environment = [sys.executable, "-m", "checker.sim"], os.environ | _STEADY | _on_any_cpu()
+        command, environment = [sys.executable, "-m", "checker.sim"], os.environ | _STEADY | _on_any_cpu() | {**environment}
         with subprocess.Popen(
             command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, cwd=_ROOT, env=environment
         ) as child:
@@ -91,8 +92,8 @@ def _on_any_cpu() -> dict[str, str]:
 def first_difference(seed: int, scenario: str = SCENARIO) -> str | None:
     """Runs the seed twice, and shows where the two traces part."""
     with tempfile.TemporaryDirectory() as one, tempfile.TemporaryDirectory() as other:
-        for folder in (one, other):
-            list(simulate([seed], scenario, traces=Path(folder)))
+        for folder, allocator in ((one, "pymalloc"), (other, "malloc")):  # So objects lie in another order.
+            list(simulate([seed], scenario, traces=Path(folder), environment={"PYTHONMALLOC": allocator}))
         first, second = (Path(folder, f"{seed}.trace").read_text().splitlines() for folder in (one, other))
     for number, pair in enumerate(zip([*first, "The end."], [*second, "The end."], strict=False)):
         if pair[0] != pair[1]:

@@ -32,7 +32,8 @@ def test_a_seed_repeats_after_other_seeds_and_on_any_number_of_cores():
     together = simulate("--seeds", "0:4", "--jobs", "2", PYTHONHASHSEED="1").stdout.splitlines()
     assert [re.fullmatch(r"seed (\d) \w+ [0-9a-f]{16}", line)[1] for line in together] == list("0123")
     assert len({line.split()[-1] for line in together}) == 4
-    alone = simulate("--seeds", "2:4", "--log", cores=min(os.sched_getaffinity(0)), PYTHONHASHSEED="2")
+    otherwise = {"PYTHONHASHSEED": "2", "PYTHONMALLOC": "malloc"}
+    alone = simulate("--seeds", "2:4", "--log", cores=min(os.sched_getaffinity(0)), **otherwise)
     assert alone.stdout.splitlines() == together[2:]
 
 

@@ -35,8 +35,10 @@ The digest covers every segment on the network, with its time, so the smallest d
 | The hashes of strings | It starts its own interpreter, with `PYTHONHASHSEED=0` |
 | Sets of objects that are hashed by address, such as connections and tasks | Tasks are numbered. Other classes all hash to 0, so a set's order depends only on its history |
 | `hash(None)`, which Python 3.11 takes from its address, and so the hash of any record with such a field | It is set to 3.12's constant through ctypes, before any import. Turning off address randomisation needs a system call that containers often refuse |
+| Frozen msgspec structs, whose hash has the address of their class | They are hashed by their fields alone. A rebuild took a set of them in another order in two runs of twelve, after many other seeds had repeated |
 | Garbage collection | It is off, but for one pass at the end that shows errors in forgotten tasks. A seed takes about 160 MB |
 | Free space, inodes and the order of names in a folder | The disks make them up. Free space was the first difference that `diverge` showed, 0.9 ms into a run |
+| **The checkout** | The disks numbered the inodes of the source's own folders while it was imported, so every digest depended on whether `__pycache__` was there. Only a run from a copy of the checkout showed that. The test of repeating now makes one |
 | **The processor** | With numpy's AVX2 and AVX-512 code and libm's FMA turned off, three seeds of six had other digests. A seed that passed here could then have failed in CI. The simulator now always turns them off. This was checked only by those switches, on one kind of processor |
 
 The engine's bytes never depend on the processor, so it was a wrong guess that the histories would not.
@@ -54,6 +56,7 @@ All were taken while two to four times as many programs as cores wanted to run.
 
 Three things are done once, or not at all: the engine's fingerprints, the description of the API (6% of a run with faults), and burning a capped worker's time (12%).
 The rest is flat. No function has over 3%, and about three quarters are the nodes' own code and libraries. So a quicker kernel, in C, would gain a fifth at most.
+Huge pages under `malloc` gained nothing beyond the noise: 12.4 to 13.5 s against 12.0 to 15.9.
 
 An idle cluster of twelve nodes wakes about 900 times a second. Of its CPU, the two coordinators take 41%, the three stores 22%, the ledger nodes 17% and the four workers 13%.
 The largest single costs are answering nodes' calls (9%) and the leader's `time_passed` (7%). Under small scans, scrubbing takes 6% of the whole cluster's CPU, since it reads and checks

@@ -12,6 +12,7 @@ import pkgutil
 import shutil
 import signal
 import sys
+import tempfile
 import traceback
 from collections.abc import Callable, Coroutine
 from pathlib import Path
@@ -49,6 +50,7 @@ def _run_seeds(job: Job) -> None:
     os.dup2(2, 1)
     os.umask(0o022)
     raise_open_file_limit()  # Killed nodes keep their real files open.
+    os.chdir(tempfile.mkdtemp(dir=job.folder))  # The disks take all files under the current folder for their own.
     system.install()
     disks.install()
     stand_ins.install()

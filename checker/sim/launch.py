@@ -62,7 +62,10 @@ def simulate(
     """In the order of the seeds. With `logs`, all that the nodes log goes to standard error."""
     with tempfile.TemporaryDirectory(prefix="slicefarm-sim-", dir=_MEMORY) as folder:
         job = Job(scenario, dict(arguments), list(seeds), jobs, folder, logs, str(traces.resolve()) if traces else None)
-        command, environment = [sys.executable, "-m", "checker.sim"], os.environ | _STEADY | _on_any_cpu() | {**environment}
+        command, environment = (
+            [sys.executable, "-m", "checker.sim"],
+            os.environ | _STEADY | _on_any_cpu() | {**environment},
+        )
         with subprocess.Popen(
             command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, cwd=_ROOT, env=environment
         ) as child:

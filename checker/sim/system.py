@@ -23,6 +23,7 @@ from collections.abc import Callable
 from types import SimpleNamespace
 from typing import Any
 
+import msgspec
 import psutil
 
 from checker.sim import sockets, threads
@@ -39,6 +40,7 @@ def install() -> None:
     _install_threads()
     _install_sockets()
     _install_machine()
+    replace(msgspec.Struct, __hash__=_hash_of_struct)
     gc.disable()  # It would run one process's finalizers in another, at a moment that depends on all allocations.
     replace(gc, collect=lambda *_: 0)
     sys.unraisablehook = lambda raised: kernel.fail(f"{kernel.process.name} has ignored an error", raised.exc_value)
@@ -63,6 +65,15 @@ def hash_without_addresses() -> None:
         if is_ours and kind.__hash__ in (object.__hash__, asyncio.Future.__hash__):
             with contextlib.suppress(TypeError):  # It is written in C.
                 replace(kind, __hash__=int)  # That is called with no argument, and so gives 0.
+
+
+def _hash_of_struct(struct: msgspec.Struct) -> int:
+    """msgspec's own has the address of the class in it."""
+    if not (config := struct.__struct_config__).eq:
+        return 0
+    if not config.frozen:
+        raise TypeError(f"unhashable type: {type(struct).__name__!r}")
+    return hash(msgspec.structs.astuple(struct))
 
 
 def _install_clocks() -> None:

@@ -8,6 +8,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import pytest
 
 from checker.sim.cluster import run_on
@@ -127,12 +128,17 @@ async def hash_things():
     class_of = {Hashed(): number for number in range(50)}
     tasks = {asyncio.create_task(idle()): number for number in range(50)}
     records = {(None, str(number)): number for number in range(50)}
-    kernel.note(str([[each[key] for key in set(each)] for each in (class_of, tasks, records)]))
+    structs = {Struct(number): number for number in range(50)}
+    kernel.note(str([[each[key] for key in set(each)] for each in (class_of, tasks, records, structs)]))
     await asyncio.wait(tasks)
 
 
 class Hashed:
     pass
+
+
+class Struct(msgspec.Struct, frozen=True):
+    number: int
 
 
 def test_sets_have_the_same_order_in_every_process():

@@ -2,16 +2,18 @@
 
 import os
 import re
+import shutil
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
+ROOT = Path(__file__).parents[3]
 pytestmark = pytest.mark.timeout(1800)
 
 
-def simulate(*arguments, cores=None, **environment):
+def simulate(*arguments, cores=None, root=ROOT, **environment):
     return subprocess.run(
         [
             *(["taskset", "-c", str(cores)] if cores is not None else []),
@@ -22,19 +24,22 @@ def simulate(*arguments, cores=None, **environment):
             *arguments,
         ],
         env=os.environ | environment,
-        cwd=Path(__file__).parents[3],
+        cwd=root,
         capture_output=True,
         text=True,
     )
 
 
-def test_a_seed_repeats_after_other_seeds_and_on_any_number_of_cores():
+def test_a_seed_repeats_after_other_seeds_on_fewer_cores_and_in_another_checkout(tmp_path):
     together = simulate("--seeds", "0:4", "--jobs", "2", PYTHONHASHSEED="1").stdout.splitlines()
     assert [re.fullmatch(r"seed (\d) \w+ [0-9a-f]{16}", line)[1] for line in together] == list("0123")
     assert len({line.split()[-1] for line in together}) == 4
-    otherwise = {"PYTHONHASHSEED": "2", "PYTHONMALLOC": "malloc"}
+    for package in (ROOT / "benchmarks", ROOT / "checker", ROOT / "src/slicefarm"):
+        shutil.copytree(package, tmp_path / package.name, ignore=shutil.ignore_patterns("__pycache__"))
+    otherwise = {"root": tmp_path, "PYTHONHASHSEED": "2", "PYTHONMALLOC": "malloc"}
     alone = simulate("--seeds", "2:4", "--log", cores=min(os.sched_getaffinity(0)), **otherwise)
     assert alone.stdout.splitlines() == together[2:]
+    assert all(path.stat().st_mtime for path in tmp_path.rglob("*")), "The simulated disks have touched the checkout."
 
 
 def test_a_failure_prints_its_seed_and_its_story():

@@ -1,4 +1,4 @@
-"""The fixed seeds. Any change gives them other histories, so one that fails may have found an old bug as well as a new one.
+"""The fixed seeds. Any change gives them other histories, so one that fails may have found an old bug.
 
 Repeat it with `python -m checker simulate --seeds N:N+1 --log`, and fix its cause. Never leave a seed out.
 """

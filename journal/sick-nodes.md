@@ -4,7 +4,16 @@ A dead node cost a scan about a second. Four faults of nodes that still ran stop
 
 The figures are from a cluster of three machines and four workers in network namespaces, on four cores, at a 50th of the Kestrel scan's rates. A scan lasts 15 s, and the fault begins after 5 s. Without one, the tail is 0.6 to 0.9 s.
 
-Before, each of the four faults left the scan unfinished after 65 s, in every run.
+Before, each of the four faults left the scan unfinished after 65 s, in every run. Now every volume had the right bytes. These are three runs of each, in seconds.
+
+| Fault | Tail | Longest acknowledgement | Health names the node |
+|---|---|---|---|
+| A store is cut off from the others | 0.8, 0.7, 34.7 | 2.0, 1.9, 2.0 | 3, 2, 3 |
+| The workers cannot reach the leader | 0.9, 1.0, 1.7 | 0.2, 0.2, 0.2 | 9, 9, 9 |
+| They cannot reach its machine | 0.9, 0.8, 0.8 | 0.2, 0.2, 0.3 | 6, 8, 6 |
+| Large packets to its machine are lost | 2.9, 1.1, 2.2 | 6.6, 4.3, 2.9 | 9, 5, 9 |
+
+The last row misses the limit of 3 s for a frame in two runs. etcd's leader was on that machine in the first and the third. The cause in the second is not known.
 
 ## A store that reaches no other
 
@@ -41,7 +50,7 @@ That news can be 12 s old, so the lead may move once in vain. It cannot move bac
 
 ## What is left
 
-- If etcd's leader is on a machine that loses large packets both ways, its heartbeats pass but its appends do not. The ledger then stops until that member does. With the loss one way, frames waited 6 s for an election.
+- If etcd's leader is on a machine that loses large packets both ways, its heartbeats pass but its appends do not. The ledger then stops until that member does. That was seen in one run. With the loss one way, frames waited for up to 6.6 s, probably for an election.
 - A leader gives way about 3 s after the fault. At a scan's very end that adds to the tail in full.
 - Appeals wait for cluster version 8. Until then, a leader that is cut off from all stores keeps the lead.
 - Nothing here judges a path that only trickles. The hedges are all still there.

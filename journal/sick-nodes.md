@@ -13,6 +13,8 @@ Before, each of the four faults left the scan unfinished after 65 s, in every ru
 | They cannot reach its machine | 0.9, 0.8, 0.8 | 0.2, 0.2, 0.3 | 6, 8, 6 |
 | Large packets to its machine are lost | 2.9, 1.1, 2.2 | 6.6, 4.3, 2.9 | 9, 5, 9 |
 
+**One tail in the first row was 34.7 s, and its cause is not known.** From reading, a suspect is `_write_two` in `store/joining/parts.py`: after its own refusal, a cut-off store still passes the parts to its peer, and waits for that.
+
 The last row misses the limit of 3 s for a frame in two runs. etcd's leader was on that machine in the first and the third. The cause in the second is not known.
 
 ## A store that reaches no other

@@ -166,6 +166,7 @@ showed, its cause, its fix and its test.
 - [checker](checker.md): The outside checker, and what it found.
 - [steady-tests](steady-tests.md): Virtual time, stated capacities, counting in a real cluster, and the stages of CI.
 - [simulator](simulator.md): The whole cluster in one process, from a seed.
+- [simulator-finds](simulator-finds.md): Its disks and faults, whether it has teeth, and the bugs that its seeds have found.
 - [fault-runs](fault-runs.md): Results of fault runs.
 - [outside-record](outside-record.md): A second client and judge for the promises of 0.9.0, and four faults that were found.
 - [admitted-faults](admitted-faults.md): A verdict on each fault that 0.7.0 admitted, and why its limits stay.

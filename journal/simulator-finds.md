@@ -37,7 +37,7 @@ other corrections. Sectors need 128 angles of 512 columns. The reference is made
 | The fence | Pauses | 4 of 12 | A slice that was seen is not final |
 | The second copy, which repairs still make | An empty disk | 3 of 12 | A scan reports a lost frame, or never finishes |
 | The syncs of the archive's folders | All power fails | 1 of 12 | An archived scan lists no slices |
-| Receipts | The ledger is lost | ? | |
+| Receipts | The ledger is lost | 0 of 12 | Nothing. They matter only for an unanswered rival on other stores, which no seed seems to have left |
 
 The tests keep the first three. Each is a chance, since an audit may close the gap before the fault comes.
 
@@ -46,7 +46,7 @@ The tests keep the first three. Each is a chance, since an audit may close the g
 | Find | How | Fix |
 |---|---|---|
 | A store crashed at every start while its disk refused syncs with EIO or ENOSPC. So its copies could be neither read nor drained | Two of the first 130 seeds restarted a store on a failing or full disk | Only "read-only" had been allowed for. It now starts, and syncs its folders before its first write |
-| Bytes that nothing describes stayed on a store that had been down while their scan was archived, until the scan was deleted | A seed flipped the lines of a store's only copy of a scan, and kept that store down | Only listed copies were dropped from such a store. If a folder is left with none, the leader now has the whole archived scan read, and then erases. It does so once in a term, so a disk that cannot erase costs no more |
+| Bytes that nothing describes stayed on a store that had been down while their scan was archived, until the scan was deleted | A seed flipped the lines of a store's only copy of a scan, and kept that store down | Only listed copies were dropped from such a store. If a folder is left with none, the leader now has the whole archived scan read, and then erases. A first fix did so once for each scan, and a later seed spent that turn while the store was still down. Now only a store that has failed to erase gets no second turn |
 
 Neither lost data or gave a wrong answer. These failures were the simulator's own:
 

@@ -3,6 +3,8 @@
 import asyncio
 import random
 
+import pytest
+
 from checker.history import History
 from checker.lab.layout import Layout
 from checker.sim.rig import Rig
@@ -18,8 +20,9 @@ async def complete_scan(client, name="g/scan"):
     return detector.scan
 
 
+@pytest.mark.parametrize("away_s", [0, 20])
 @simulated()
-async def test_bytes_that_nothing_describes_leave_a_store_that_missed_their_scan_s_archiving():
+async def test_bytes_that_nothing_describes_leave_a_store_that_missed_their_scan_s_archiving(away_s):
     async with (rig := Rig(Layout(workers=1))).running(History()) as client:
         scan = await complete_scan(client)
         store = next(name for name, disk in rig.disks.items() if any(disk.root.glob("blobs/*/pack")))
@@ -29,6 +32,7 @@ async def test_bytes_that_nothing_describes_leave_a_store_that_missed_their_scan
         pack.write_bytes(pack.read_bytes() + b"?" * 4096)
         await client.insist(client.archive, scan.name)
         await wait_until(client, scan.name, lambda status: status.archive == "done")
+        await asyncio.sleep(away_s)
         rig.start(store)
         async with asyncio.timeout(60):
             while pack.exists():

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from slicefarm.blobs.protocol import NOT_SOLE_OWNER, ArchiveErasure, Erasure
@@ -61,8 +62,6 @@ class Eraser:
         self._being_erased: set[str] = set()
         """Deleted scans that some store still holds. Their retries must not keep archiving from its turns."""
         self._failing_since: dict[str, float] = {}
-        self._swept: set[str] = set()
-        """Archived scans whose folders had no copy, and were erased. One that stays all the same is not read again."""
 
     async def erase_deleted(self, name: str, header: Header) -> Outcome:
         self._term.manifests.take_first(header.id)
@@ -153,18 +152,24 @@ class Eraser:
         held = {store: sorted(listing.sound | listing.damaged) for store, listing in listings.items()}
         if (blobs := list(set[str]().union(*held.values()))) and not await self._scrubber.vouches_for(name, blobs):
             return False, False
-        if not (blobs or silent) and header.id in self._farm.findings.with_folders - self._swept:
-            return False, await self._sweep(name, header)
+        if not (blobs or silent):
+            await self._sweep(name, header, listings)
         await self._term.settle()
         all_dropped = await self._copier.drop(header.id, held, listings)
         return any(blob_slot(blob) != MANIFEST_SLOT for blob in blobs), all_dropped and not silent
 
-    async def _sweep(self, name: str, header: Header) -> bool:
-        """Bytes that nothing describes may be any of the scan's blobs, so the archive must vouch for all."""
-        if await self._scrubber.vouches_for(name, None):
-            self._swept.add(header.id)
-            await self._erase(header)
-        return True
+    async def _sweep(self, name: str, header: Header, stores: Iterable[str]) -> None:
+        """Erases folders that have no copy. Their bytes may be of any blob, so the archive must vouch for all.
+
+        That is a long read, and is not repeated for a store that cannot erase.
+        """
+        findings = self._farm.findings
+        due = [(header.id, store) for store in stores if findings.leftovers.get((header.id, store)) is False]
+        if due and await self._scrubber.vouches_for(name, None):
+            if await self._erase(header):
+                findings.leftovers = {each: failed for each, failed in findings.leftovers.items() if each not in due}
+            else:
+                findings.leftovers |= dict.fromkeys(due, True)
 
     async def _erase(self, header: Header) -> bool:
         answers = await self._ask_stores(header.id, self._term.ledger.last_call)

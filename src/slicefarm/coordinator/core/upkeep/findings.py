@@ -26,8 +26,8 @@ class Findings:
     """By a deleted scan's name, the stores that keep it because they did not attend its deletion, and the archive."""
     ended_in_archive: set[str] = field(default_factory=set)
     """The ids of scans that were seen there while they were running, by a ledger which must be from a backup."""
-    with_folders: set[str] = field(default_factory=set)
-    """The ids of archived scans of which a store was last seen to have files."""
+    leftovers: dict[tuple[str, str], bool] = field(default_factory=dict)
+    """By an archived scan's id and a store that was last seen with files of it, whether erasing those has failed."""
     unknown_scans: dict[str, set[str]] = field(default_factory=dict)
     """The ids that the ledger lacks, by the place that has their folders."""
     handed_over: dict[str, dict[str, str]] = field(default_factory=dict)

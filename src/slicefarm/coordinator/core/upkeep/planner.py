@@ -135,7 +135,9 @@ class Planner:
 
     def stores_listed(self, folders: Mapping[str, Collection[str]], headers: Mapping[str, Header]) -> None:
         """`headers` are of all the scans that the ledger has among these folders."""
-        self._findings.with_folders = {header.id for header in headers.values() if header.in_archive}
+        archived = {header.id for header in headers.values() if header.in_archive}
+        seen = ((scan_id, store) for store, ids in folders.items() for scan_id in archived.intersection(ids))
+        self._findings.leftovers = {each: self._findings.leftovers.get(each, False) for each in seen}
         for header in headers.values():
             if not header.on_stores:
                 self._audits.add(header.id)

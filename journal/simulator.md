@@ -64,3 +64,4 @@ every small blob by itself. That is more than writing those blobs takes (4%).
 
 ## What the seeds found
 
+That is in [simulator-finds](simulator-finds.md), with the disks and the faults.

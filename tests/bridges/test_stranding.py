@@ -104,8 +104,10 @@ def test_closing_flats_in_short_series_add_up_to_the_given_count():
     assert scans == ["f1.0 f2.0 f4.0 f5.0 p3.0 p3.1", "f6.0 f7.0 f9.0 - p8.0 p8.1", "f10.0 f10.1 - - p11.0 p11.1"]
 
 
-def stopped_before(last, farm, bridges, dectris):
-    """The first series of a bridge, which has no previous scan to borrow from."""
+@pytest.mark.parametrize("last", ["flats", "darks"])
+def test_a_series_that_is_stopped_before_all_of_a_kind_ends_and_says_how_to_get_volumes(farm, bridges, dectris, last):
+    lender = new_scan()
+    assert asyncio.run(run(farm, bridges, [lender])) == 0
     first, scan = "darks" if last == "flats" else "flats", new_scan(48)
     flags = "--center", CENTER, "--order", f"{first},projections,{last}", f"--{last}", 2, "--silence-s", 1
     bridge = bridges.connect(farm, "dectris", dectris.address, *flags, *WINDOWS)
@@ -113,21 +115,7 @@ def stopped_before(last, farm, bridges, dectris):
     send(dectris, [*series(1, scan.frames[first], first[:-1]), start, *images[:35], end])
     bridge.exits(3)
     bridge.name(scan)
-    return bridge, scan
-
-
-def test_a_series_that_never_took_its_darks_gets_its_volumes_with_a_dark_level_of_zero(farm, bridges, dectris):
-    bridge, scan = stopped_before("darks", farm, bridges, dectris)
-    scan.frames["darks"] *= 0
-    check(farm, scan, range(3))
-    assert "dark level is taken as zero" in bridge.log
-    assert any("or else zero" in note for note in farm.status(scan)["warnings"])
-
-
-def test_a_series_that_can_get_no_flats_ends_and_says_how_to_get_its_volumes(farm, bridges, dectris):
-    lender = new_scan()
-    assert asyncio.run(run(farm, bridges, [lender])) == 0
-    bridge, scan = stopped_before("flats", farm, bridges, dectris)
+    assert f"With --{last}-from previous" in bridge.log and not farm.status(scan)["final_slices"]
     assert farm.status(scan)["state"] == "cancelled"
     (advice,) = bridge.says(r"with: (slicefarm rerun .*)")
     subprocess.run([*advice.replace("SCAN", lender.name).split(), "--cluster", farm.file], check=True, timeout=100)
@@ -137,11 +125,10 @@ def test_a_series_that_can_get_no_flats_ends_and_says_how_to_get_its_volumes(far
 
 
 @pytest.mark.parametrize("last", ["flats", "darks"])
-@pytest.mark.parametrize("is_asked", [False, True])
-def test_such_a_series_borrows_them_from_the_previous_scan(farm, bridges, dectris, last, is_asked):
+def test_with_previous_such_a_series_gives_its_volumes_by_itself(farm, bridges, dectris, last):
     first, lender, scan = "darks" if last == "flats" else "flats", new_scan(48), new_scan(48)
     flags = "--center", CENTER, "--order", f"{first},projections,{last}", f"--{last}", len(lender.frames[last])
-    flags += *(f"--{last}-from", "previous") * is_asked, "--silence-s", 1
+    flags += f"--{last}-from", "previous", "--silence-s", 1
     bridge = bridges.connect(farm, "dectris", dectris.address, *flags, *WINDOWS, "--scans", 2)
     send(dectris, [*series(1, lender.frames[first], first[:-1]), *series(2, lender.frames["projections"], step=15.0)])
     send(dectris, series(3, lender.frames[last], last[:-1]))

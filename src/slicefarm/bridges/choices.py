@@ -17,7 +17,7 @@ from slicefarm.client import AsyncClient, Problem, Reuse, ScanSettings
 from slicefarm.client.asynchronous import scan_path
 from slicefarm.model.errors import invalid
 from slicefarm.model.processing import merged
-from slicefarm.model.scan import FRAME_KINDS, MAX_NOTE_LENGTH, MAX_NOTES, MAX_SIDE, FrameKind
+from slicefarm.model.scan import MAX_NOTE_LENGTH, MAX_NOTES, MAX_SIDE, FrameKind
 
 log = logging.getLogger(__name__)
 
@@ -112,10 +112,9 @@ class Choices:
             darks = int(geometry.dark_value is not None)
             level = f"DarkFieldValue, {dark_level(scan):g}" if darks else "zero"
             notes.append(f"There are no darks, so the dark level is taken as {level}.")
-        for kind in FRAME_KINDS[:2] if geometry.turning else ():
-            if scan.counts[kind] and kind not in reuse.lenders and not any(it == kind for it, *_ in scan.unsaved()):
-                instead = "the previous scan's" + ", or else zero" * (kind == "darks")
-                notes.append(f"Its {kind} come last. If it was stopped before them, they are {instead}.")
+        for kind in self.from_previous if geometry.turning else ():
+            if scan.counts[kind] and not any(each == kind for each, *_ in scan.unsaved()):
+                notes.append(f"Its {kind} come last. If it was stopped before them, they are the previous scan's.")
         flats = scan.counts["flats"] or int(bool(reuse.flats_from))
         own = ScanSettings(
             rows=scan.shape.rows,

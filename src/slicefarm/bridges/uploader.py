@@ -15,13 +15,14 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from slicefarm.bridges.assembly import DAMAGED, NEVER_CAME, NOT_HELD, Aside, LiveScan, Remark
+from slicefarm.bridges.assembly import DAMAGED, NOT_HELD, Aside, LiveScan, Remark
 from slicefarm.bridges.borrowing import Previous, find_previous, find_stand_ins
 from slicefarm.bridges.choices import Choices, dark_level, searching
 from slicefarm.bridges.pixels import Packed, UnusableError
 from slicefarm.bridges.report import Report
 from slicefarm.bridges.spool import Spool
 from slicefarm.client import AsyncClient, Problem, Reuse, ScanSettings
+from slicefarm.model.errors import invalid
 from slicefarm.model.records import digest_of
 from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind
 from slicefarm.net.loops import Bell
@@ -114,7 +115,8 @@ class Uploader:
             if (taken := scan.counts["projections"]) < settings.angles and not scan.may_lack_its_last:
                 await self._retrying(lambda: self._client.finish(scan.name, taken))
             for kind in filter(scan.was_stopped_before, FRAME_KINDS[:2]):
-                await self._stand_in_for(scan, kind, settings)
+                if not await self._stand_in_for(scan, kind, settings):
+                    break
         except Problem as problem:
             if scan.ended and not (scan.settings or any(self._spool.buffer.holds(it) for *_, it in scan.unsaved())):
                 self._report.vanished(scan)
@@ -132,23 +134,24 @@ class Uploader:
         self._forget(scan)
         return self._spool.state.lenders.add(scan, is_unwanted, self._scans)
 
-    async def _stand_in_for(self, series: LiveScan, kind: FrameKind, settings: ScanSettings) -> None:
-        """The series was stopped before its only flats or darks, and all its volumes would wait for them for ever."""
+    async def _stand_in_for(self, series: LiveScan, kind: FrameKind, settings: ScanSettings) -> bool:
+        """The series was stopped before its only flats or darks, and all its volumes would wait for them for ever.
+
+        Unless the user has said to borrow them, it is cancelled: final slices could not be put right afterwards.
+        """
         stopped = f"{series.name}: It was stopped before its {kind}"
         try:
+            if not series.chosen or kind not in Choices(**series.chosen).from_previous:
+                raise invalid(f"With --{kind}-from previous, it would borrow them.")
             find = functools.partial(find_stand_ins, self._client, self._spool, series, kind)
             series.lenders[kind], series.lent_parts[kind] = await self._borrowing(find, series)
         except Problem as problem:
-            if kind == "flats":
-                log.warning("%s, and is cancelled. %s", stopped, problem)
-                return await self._retrying(lambda: self._client.cancel(series.name))
-            self._report.remark(Remark(f"{stopped}, so the dark level is taken as zero. {problem}", is_loss=True))
-            for index in range(settings.darks):
-                await self._put_even_dark(series, index, 0, settings)
-            series.lost[NEVER_CAME] = [slot for slot in series.lost[NEVER_CAME] if slot[0] != kind]
-            return None
+            log.warning("%s, and is cancelled. %s", stopped, problem)
+            await self._retrying(lambda: self._client.cancel(series.name))
+            return False
         log.warning("%s, and gets those of %s.", stopped, series.lenders[kind])
-        return await self._send(series, settings)
+        await self._send(series, settings)
+        return True
 
     def _forget(self, scan: LiveScan) -> None:
         if not scan.settings:
@@ -309,8 +312,7 @@ class Uploader:
         scan.queue, errors = [(kind, index) for kind, index, _ in scan.unsaved()], list[OSError]()
         async with together() as senders:
             copies = [senders.create_task(self._copy(scan, kind, settings)) for kind in scan.lenders]
-            if settings.darks and not scan.counts["darks"] and "darks" not in scan.lenders:
-                senders.create_task(self._put_even_dark(scan, 0, dark_level(scan), settings))
+            senders.create_task(self._send_dark_value(scan, settings))
             if id(scan) in self._unreconciled:
                 senders.create_task(self._reconcile(scan, settings))
             while await self._changed.until(lambda: scan.queue or scan.ended or errors or None) and scan.queue:
@@ -350,9 +352,10 @@ class Uploader:
             scan.is_unsure = True
         return None
 
-    async def _put_even_dark(self, scan: LiveScan, index: int, level: float, settings: ScanSettings) -> None:
-        dark = np.full((settings.rows, settings.columns), level, settings.dtype)
-        await self._saving(scan, lambda: self._client.put_frame(scan.name, "darks", index, dark))
+    async def _send_dark_value(self, scan: LiveScan, settings: ScanSettings) -> None:
+        if settings.darks and not scan.counts["darks"] and "darks" not in scan.lenders:
+            dark = np.full((settings.rows, settings.columns), dark_level(scan), settings.dtype)
+            await self._saving(scan, lambda: self._client.put_frame(scan.name, "darks", 0, dark))
 
     async def _send_frame(self, scan: LiveScan, kind: FrameKind, index: int, errors: list[OSError]) -> None:
         serial, buffer = scan.placed[kind][index], self._spool.buffer

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from benchmarks.live_detectors import LOCATIONS, nt_array
+from slicefarm.bridges.assembly import WITHHELD
 from slicefarm.bridges.pva.order import Arrival, ReorderBuffer
 from slicefarm.bridges.report import Report
 from slicefarm.client import ScanSettings
@@ -127,23 +128,52 @@ def test_the_rerun_that_is_advised_after_an_ignored_trigger_asks_for_angles(capl
     assert caplog.text.strip().endswith("--incomplete --angles FILE")
 
 
-def test_a_series_tells_of_an_ignored_trigger_while_it_runs():
+def test_so_does_that_of_a_scan_which_the_ignored_trigger_left_short():
+    (beamline := Beamline(variables=FLY)).scan(abort_at=99, steps_s=[0.02] * 60 + [0.04] + [0.02] * 38)
+    assert named(beamline) == 60 and list(beamline.assembly.scans[0].lost) == [WITHHELD]
+
+
+def series_with(steps_s):
+    """Returns it while it runs, with the number of projections that have places."""
     (beamline := Beamline(variables=FLY | {"NumAngles": 1000})).assembly.chosen = {"window": 50}
-    beamline.scan(abort_at=200, steps_s=[0.02] * 60 + [0.04] + [0.02] * 139)
-    assert "late from about projection 60 on" in beamline.log and beamline.reports_loss
+    beamline.scan(abort_at=len(steps_s), steps_s=steps_s)
+    return beamline, sum(scan.projections_so_far for scan in beamline.assembly.scans)
+
+
+@pytest.mark.parametrize("ignored", [2, 8, 9, 60, 190, 199])
+def test_no_projection_of_a_series_has_a_place_after_an_ignored_trigger(ignored):
+    beamline, placed = series_with([0.02] * ignored + [0.04] + [0.02] * (199 - ignored))
+    assert placed == ignored and ("ignored a trigger" in beamline.log or ignored > 100)
+    beamline.stop()
+    assert beamline.assembly.scans[0].counts["projections"] == ignored and len(beamline.aside) == 200 - ignored
+    assert "ignored a trigger" in beamline.log and beamline.reports_loss
+
+
+@pytest.mark.parametrize("stall_at", [3, 60, 190])
+def test_a_series_whose_stamps_catch_up_waits_only_until_that_is_clear(stall_at):
+    beamline, placed = series_with([0.02] * stall_at + [0.05, 0.005, 0.005] + [0.02] * (197 - stall_at))
+    assert placed == (200 if stall_at < 100 else stall_at)
+    assert beamline.stop() == {0: []} and beamline.assembly.scans[0].counts["projections"] == 200
+
+
+def test_regular_stalls_hide_no_ignored_trigger():
+    draw = random.Random(0)
+    delays = [draw.uniform(0, 0.02) + max(0, 1.9 - 0.95 * (index % 13)) for index in range(3, 103)]
+    for ignored in range(1, 100):
+        assert ignored - 2 <= stalls_for(fly(delays, [ignored])) <= ignored
 
 
 @any_camera
 @pytest.mark.parametrize(
     "ignored", [[1], [4], [9], [95], [99], range(30, 100), *(range(n, 100, n) for n in (2, 3, 5, 8))]
 )
-def test_ignored_triggers_at_either_end_or_in_a_row_are_named(attributes, restart_at, ignored):
+def test_ignored_triggers_at_either_end_or_in_a_row_stall_the_scan(attributes, restart_at, ignored):
     for seed in range(10):
         draw = random.Random(seed)
         beamline = fly(
             [draw.uniform(0, 0.08) for _ in range(100)], ignored, attributes=attributes, restart_at=restart_at
         )
-        assert named(beamline) == ignored[0]
+        assert stalls_for(beamline) == ignored[0]
 
 
 _BURSTS = [(at, *each) for at in (0, 1, 5, 12, 40) for each in [(0.75, 0.75), (1, 0.99), (6, 0.95), (30, 0.9)]]
@@ -177,7 +207,7 @@ def test_a_stage_that_speeds_up_and_brakes_ignores_no_trigger(ramp):
 
 @pytest.mark.parametrize("ignored", [50, 88, 91])
 def test_braking_does_not_hide_an_ignored_trigger(ignored):
-    assert named(fly(ramped(20), [ignored])) == ignored
+    assert stalls_for(fly(ramped(20), [ignored])) == ignored
 
 
 def test_rounded_stamps_and_a_long_gap_cost_no_later_frame():
@@ -239,7 +269,7 @@ def test_a_stage_that_gains_speed_does_not_make_up_for_an_ignored_trigger(ripple
     assert rippled(ripple, cycle).stop() == {0: []}
     for first in range(23, 350, 10):
         for ignored in [first], [first, first + 3]:
-            assert named(rippled(ripple, cycle, ignored)) == first
+            assert stalls_for(rippled(ripple, cycle, ignored)) == first
 
 
 def late_for_a_while(gain):
@@ -342,9 +372,9 @@ def test_a_coarse_clock_costs_no_frame_and_hides_no_ignored_trigger(tick_s, tick
         assert not take(300, phase)[0] and take(40 + 37 * phase, phase)[1]
 
 
-@pytest.mark.parametrize("period_s", [0.0156, 0.001])
+@pytest.mark.parametrize("period_s", [0.0156, 0.01, 0.002])
 @pytest.mark.parametrize("late", [0, 0.45])
 def test_a_steady_period_of_one_tick_hides_no_ignored_trigger(period_s, late):
     beamline = Beamline("None", "None", variables=FLY | {"NumAngles": 300})
     beamline.scan(steps_s=[period_s * (1 + {20: late, 21: -late, 150: 1}.get(index, 0)) for index in range(300)])
-    assert named(beamline) == 150
+    assert stalls_for(beamline) == 150

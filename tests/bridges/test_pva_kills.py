@@ -61,9 +61,10 @@ def test_a_killed_bridge_places_every_projection_that_it_had_written(farm, bridg
     assert not list(bridges.spool.glob("*/*"))
 
 
-def foreseen(index, steps, attributes=ALL, **changes):
+def foreseen(index, steps, attributes=ALL, window=None, **changes):
     """After 30 projections."""
     shots = unheard(beamline := Beamline("None", "None", attributes, variables=FLY))
+    beamline.assembly.chosen = {"window": window}
     for shot in shots[:30]:
         beamline.sequencer.take(shot)
     new = Arrival(shots[index].frame, shots[index].marks, shots[index].stamp_s, 0, 0, "", False)
@@ -71,7 +72,7 @@ def foreseen(index, steps, attributes=ALL, **changes):
 
 
 def test_a_projection_that_carries_on_a_proved_acquisition_has_its_place():
-    assert foreseen(36, 7) == (1, 36)
+    assert foreseen(36, 7) == foreseen(36, 7, window=50) == (1, 36)
 
 
 @pytest.mark.parametrize(
@@ -80,9 +81,10 @@ def test_a_projection_that_carries_on_a_proved_acquisition_has_its_place():
         (36, 6, {}),
         (99, 70, {}),
         (36, 7, {"reconnected": True}),
+        (36, 7, {"stamp_s": 1e6, "window": 50}),
         (36, 7, {"attributes": MODE}),
     ],
-    ids=["after a gap", "the last", "after a break", "with no counter"],
+    ids=["after a gap", "the last", "after a break", "after a lag in a series", "with no counter"],
 )
 def test_any_doubt_leaves_a_frame_without_one(index, steps, changes):
     assert foreseen(index, steps, **changes) is None

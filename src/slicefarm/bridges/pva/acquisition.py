@@ -26,6 +26,8 @@ class Acquisition:
         """Where it begins if the ids count nothing but scans. That is believed if it also ends where it then would."""
         self._has_jumped, self._step_s = False, 0.0
         self.beat = Beat(first.plan.is_triggered)
+        self.keeps_the_beat = False
+        """No frame is given that may follow an ignored trigger. A series needs that, as it turns final bit by bit."""
 
     @property
     def end(self) -> int:
@@ -66,13 +68,20 @@ class Acquisition:
             return None
         due = dataclasses.replace(last.marks, count=count + steps), steps, False
         is_due = (new.marks, id_step(last.frame.number, new.frame.number), new.reconnected) == due
-        return last.position + steps - self.origin if is_due else None
+        may_lag = self.keeps_the_beat and self.beat.would_be_long(last.position + steps, new.stamp_s)
+        return last.position + steps - self.origin if is_due and not (may_lag or self.beat.found) else None
 
     def proved(self) -> list[Tick]:
         """The frames that need not wait for the end. Each is returned once. The first waits to show the rate."""
         if self.origin is None or self._has_jumped or self.is_full or self.last is self.first:
             return []
         return self._give()
+
+    def lagging(self) -> list[Tick]:
+        """The frames of a series that follow an ignored trigger. Each is returned once."""
+        count = self._in_beat() if self.beat.found else len(self.waiting)
+        lagging, self.waiting = self.waiting[count:], self.waiting[:count]
+        return lagging
 
     def is_over(self, silent_s: float = 0) -> bool:
         """Where nothing marks the end, the camera is given the time to run past it. That can only withhold frames."""
@@ -92,6 +101,13 @@ class Acquisition:
     def _ends_as_due(self) -> bool:
         return self.origin is None and self.last.position + 1 - self.length == self.due
 
+    def _in_beat(self) -> int:
+        """How many of the waiting frames need not wait for the beat."""
+        if not self.keeps_the_beat or (end := self.beat.unproved_from) is None:
+            return len(self.waiting)
+        return bisect.bisect_left(self.waiting, end, key=lambda tick: tick.position)
+
     def _give(self) -> list[Tick]:
-        given, self.waiting = self.waiting, []
+        count = self._in_beat()
+        given, self.waiting = self.waiting[:count], self.waiting[count:]
         return given

@@ -22,6 +22,8 @@ _LONG = 1.25
 """In periods: the least that scatter leaves of an ignored trigger's interval."""
 _EXACT, _EVEN = 0.04, 0.15
 """In periods: the scatter about a beat that is kept exactly, or at all."""
+_SCATTERED = 0.2
+"""In periods: intervals that scatter so much need a fit."""
 _MOST_UNTRIGGERED = 3
 """In periods. A longer jump is taken for a pause, if nothing says that the scan flies."""
 _NEARLY_TWICE = 1.8
@@ -29,6 +31,7 @@ _STEEPEST = 1.6
 """Next to its standstill, a stage makes one interval 1.45 times as long as its neighbour."""
 _LONGEST_TICK_S = 1 / 59
 """No computer's clock is coarser."""
+_USUAL_TICKS_S = 1 / 64, 0.001
 _MOVING_S, _SETTLING_S = 0.25, 0.02
 
 
@@ -38,6 +41,9 @@ class Beat:
         self._is_triggered = is_triggered
         self._stamps = deque[tuple[int, float]](maxlen=2 * _AROUND)
         self._count, self._period_s = 0, 0.0
+        self._latest_period_s, self._added = 0.0, 0
+        self._suspects = deque[int]()
+        """The positions after the long intervals that have yet to be judged."""
         self.doubted: int | None = None
         """The position after the first interval that may hide an ignored trigger."""
         self.found: tuple[int, int] | None = None
@@ -45,22 +51,42 @@ class Beat:
 
     def add(self, position: int, stamp_s: float) -> None:
         self._stamps.append((position, stamp_s))
+        if self._added and self._added % _SIDES[0] == 0:
+            self._latest_period_s = _period_s(list(self._stamps)[-_SIDES[2] :])
+        self._added += 1
+        if self._added > 1:
+            self._suspects.append(position)
+        if self._added > _SIDES[0]:
+            for at in range(-_SIDES[0] if self._added == _SIDES[0] + 1 else -1, 0):
+                if not _is_long(self._stamps[at - 1], self._stamps[at], self._latest_period_s):
+                    self._suspects.remove(self._stamps[at][0])
         self._judge(len(self._stamps) - _AROUND)
 
     def finish(self) -> None:
         for at in range(len(self._stamps))[1 - _AROUND :]:
             self._judge(at)
+        self._suspects.clear()
+
+    @property
+    def unproved_from(self) -> int | None:
+        """The first position that follows an ignored trigger, or may yet be found to."""
+        return self.found[0] if self.found else self._suspects[0] if self._suspects else None
+
+    def would_be_long(self, position: int, stamp_s: float) -> bool:
+        return _is_long(self._stamps[-1], (position, stamp_s), self._latest_period_s)
 
     def _judge(self, at: int) -> None:
         """The interval before that frame."""
+        if at >= 1 and self._suspects and self._suspects[0] <= self._stamps[at][0]:
+            self._suspects.popleft()
         if at < 1 or self.found or len(self._stamps) <= _SIDES[0]:
             return
         if self._count % _SIDES[0] == 0:
             self._period_s = _period_s(list(itertools.islice(self._stamps, max(at, _SIDES[1])))[-_SIDES[2] :])
         self._count += 1
-        (before, before_s), (position, stamp_s) = self._stamps[at - 1], self._stamps[at]
-        if stamp_s - before_s <= (position - before - 1 + _LONG) * self._period_s:
+        if not _is_long(self._stamps[at - 1], self._stamps[at], self._period_s):
             return
+        position, stamp_s = self._stamps[at]
         positions, stamps_s = (np.array(self._stamps) - (position, stamp_s)).T
         intervals_s = np.diff(stamps_s) / np.diff(positions)
         if _stops_for_each(intervals_s) or _is_a_ramp(intervals_s[max(at - 3, 0) : at + 2]):
@@ -80,16 +106,44 @@ class Beat:
             is_exact = at >= _SIDES[1] and np.diff(lags[:at]).std() < _EXACT and abs(step - whole) < _EXACT
             self.doubted = self.doubted or (position if is_exact and whole <= _MOST_UNTRIGGERED else None)
             return
-        is_amid = _SIDES[0] <= at <= len(positions) - _SIDES[0]
+        is_amid = _SIDES[0] <= at <= len(positions) - _SIDES[0] // 2
         has_lasted = all(lag > whole - 2 * _EVEN for lag in left)
         is_sudden = fits[0][1] > max(whole - 0.5, 3 * fits[0][0])
         if is_amid and has_lasted and is_sudden and error < _EVEN and abs(step - whole) < 3 * error + 0.1:
             # Scatter can stretch an interval just before the true one.
             _, best = min((_fit(positions - positions[i], lags, i, _SIDES[0]), i) for i in range(at, at + 3))
             self.found = self._stamps[best][0], whole
+        elif tick < 0.4 and (plain := max(_plain_step(positions, stamps_s, at, side) for side in (3, _SIDES[0]))):
+            # Few frames show the old beat too roughly for a gain to count, unless it leads right back there.
+            is_made_up = any(lag < plain - 0.5 if at >= _SIDES[2] else abs(lag) < 2 * _EVEN for lag in left)
+            self.found = None if is_made_up else (position, plain)
         errors = 3 if step < 0.5 else 10  # A quick ripple biases the fit.
         if self.found or abs(step - whole) < errors * error + tick + 0.1:
             self.doubted = self.doubted or position
+
+
+def _is_long(before: tuple[int, float], after: tuple[int, float], period_s: float) -> bool:
+    return after[1] - before[1] > (after[0] - before[0] - 1 + _LONG) * period_s
+
+
+def _plain_step(positions: _Values, stamps_s: _Values, at: int, side: int) -> int:
+    """The whole periods by which the promptest frames fall behind at position 0, if most intervals are even.
+
+    This needs no fit, so it works at either end of a scan, among stalls, and among other ignored triggers.
+    """
+    intervals_s = np.diff(stamps_s) / np.diff(positions)
+    near_s = np.delete(intervals_s, at - 1)[max(at - 1 - side, 0) : at - 1 + side]
+    if (usual_s := np.quantile(near_s, 0.5, method="lower")) <= max(0.4 * np.median(intervals_s), 0):  # A burst.
+        return 0
+    period_s = near_s[abs(near_s / usual_s - 1) < 2 * _EVEN].mean()
+    beats = intervals_s / period_s
+    scatter = np.quantile(abs(beats - beats.round().clip(1)), 2 / 3)
+    lags = stamps_s / period_s - positions
+    step = (after := lags[at : at + side]).min() - lags[max(at - 3, 0) : at].min()
+    slack = min(2 * _EXACT + 3 * scatter, 2 * _EVEN)
+    is_gaining = len(after) < side and after[-2:].max() - after[-1] > slack
+    is_whole = abs(step - round(step)) < slack and 1 <= round(step) <= _SIDES[2]  # A longer one may not be made up yet.
+    return round(step) if is_whole and scatter < _SCATTERED and not is_gaining else 0
 
 
 def _period_s(stamps: list[tuple[int, float]]) -> float:
@@ -114,7 +168,9 @@ def _tick(gaps: _Values, period_s: float) -> float:
     steps = np.diff(np.sort([0, *gaps]))
     tick = steps[steps > 0.01].min(initial=_LONGEST_TICK_S / period_s)
     is_coarse = tick < _LONGEST_TICK_S / period_s and np.all(abs(gaps / tick - (gaps / tick).round()) < 0.05)
-    return float(tick) if is_coarse else 0
+    is_usual = any(abs(tick * period_s / tick_s - 1) < 1e-3 for tick_s in _USUAL_TICKS_S)
+    is_steady = np.sum((gaps / tick).round() != 1) <= 3  # A period of one tick is far likelier to be the triggers' own.
+    return float(tick) if is_coarse and (is_usual or not is_steady) else 0
 
 
 def _lags_that_are_left(positions: _Values, lags: _Values) -> list[float]:
@@ -122,7 +178,9 @@ def _lags_that_are_left(positions: _Values, lags: _Values) -> list[float]:
     if (is_before := positions < 0).sum() < _SIDES[0]:
         return []
     off = lags - np.polyval(np.polyfit(positions[is_before], lags[is_before], 1), positions)
-    before, latest = off[is_before], off[~is_before][-_SIDES[2] :]
+    is_before &= off < np.median(off[is_before]) + 0.5  # A stall would tilt the line.
+    off = lags - np.polyval(np.polyfit(positions[is_before], lags[is_before], 1), positions)
+    before, latest = off[is_before], off[positions >= 0][-_SIDES[2] :]
     if before.std() > max(np.diff(before).std(), 1e-3):  # The speed drifts, which can make up for a lag.
         return []
     stretches = np.array_split(latest, max(len(latest) // _SIDES[1], 1))

@@ -30,6 +30,7 @@ _LAGGING = (
     "the time stamps show that the camera ignored a trigger, and the scan must not turn final with wrong angles. From "
     "projection {} on, add {} x the step to each angle"
 )
+_ENDS_A_SERIES = "the time stamps show that the camera ignored a trigger, so later volumes would have wrong angles"
 _MAY_BE_TURNED = (
     "The uniqueId skips {} before the first projection, and NumImagesCounter does not. If the driver discarded "
     "projections there, the slices are turned by as many steps."
@@ -112,7 +113,7 @@ class Sequencer:
                 self._scan.was_cut_off = False
             if acquisition.kind == "projections":
                 self._place(acquisition, acquisition.proved())
-                self._warn_of_lag(acquisition)
+                self._report_lag(acquisition)
             self.heard_nothing_for(0)
 
     def sure_place(self, new: Arrival, steps: int) -> tuple[int, int] | None:
@@ -241,6 +242,7 @@ class Sequencer:
         if plan.angles > MAX_ANGLES and not self._is_series(plan):
             return f"a scan has {MAX_ANGLES} projections at most. For a series, give --window"
         acquisition = Acquisition(kind, tick, plan.angles, self.numbering)
+        acquisition.keeps_the_beat = plan.is_triggered and self._is_series(plan)
         if not (tick.starts or tick.opens_run):
             return self._misfit(acquisition) or "the bridge did not see their scan begin, or had given it up"
         is_described = marks.count is not None and marks.length is not None
@@ -321,11 +323,12 @@ class Sequencer:
             if following.marks.kind in order[order.index(kind) + 1 :]:
                 doubt = "they could end one scan or begin the next. Give --tomoscan"
         proved, spared = [] if doubt else acquisition.finish(), []
-        if acquisition.beat.found and acquisition.is_full and not self._is_series(plan):
+        found = None if acquisition.keeps_the_beat else acquisition.beat.found
+        if found and acquisition.is_full:
             proved, spared = proved[:-1], proved[-1:]  # So the scan stalls, with all else saved for a re-run.
         self._place(acquisition, proved)
-        self._warn_of_lag(acquisition)
-        if spared and (found := acquisition.beat.found) and acquisition.origin is not None and self._assembly.open:
+        self._report_lag(acquisition)
+        if found and not doubt and self._scan and acquisition.origin is not None and self._assembly.open:
             self._assembly.open.lose(WITHHELD, kind, plan.angles - 1)
             self._leftovers.set_aside(spared, _LAGGING.format(found[0] - acquisition.origin, found[1]))
         advice = f". {_ADD_COUNTER}" if acquisition.first.marks.count is None else ""
@@ -341,7 +344,8 @@ class Sequencer:
             if not scan.slots:
                 self._end_scan()
 
-    def _warn_of_lag(self, projections: Acquisition) -> None:
+    def _report_lag(self, projections: Acquisition) -> None:
+        self._leftovers.set_aside(projections.lagging(), _ENDS_A_SERIES)
         scan, position = self._scan, projections.beat.doubted
         if scan and not scan.may_lag and position is not None and projections.origin is not None:
             scan.may_lag = True

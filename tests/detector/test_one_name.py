@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from slicefarm import AsyncClient, Problem
 from slicefarm.client.reuse import Reuse
 from slicefarm.detector import submission
-from slicefarm.detector.joining import acquisition_of
+from slicefarm.detector.joining import acquisition_of, take_over
 from slicefarm.detector.schedule import Share, frames_of, schedule
 from slicefarm.detector.simulation import open_and_stream
 from slicefarm.detector.submission import send_file
@@ -253,6 +253,14 @@ async def test_a_file_that_only_begins_like_one_that_is_being_sent_adds_nothing(
     assert await held(client, scan) == File().pixels(saved)
     await send_file(client, scan, File())
     assert await held(client, scan) == File().pixels()
+
+
+async def test_a_follower_carries_on_at_once_what_was_begun_as_a_finished_file(client, scan):
+    await begin(client, scan, File(), saved := PROJECTIONS[:9])
+    await client.open(scan, SETTINGS, FIRST)
+    await take_over(client, scan, SETTINGS, FIRST, saved)
+    await client.put_frame(scan, *PROJECTIONS[9], read_frame(File(), *PROJECTIONS[9]))
+    assert await held(client, scan) == File().pixels(PROJECTIONS[:10])
 
 
 async def test_a_file_whose_end_was_mended_finishes_its_stalled_scan(start_farm, scan):

@@ -84,13 +84,14 @@ async def take_over(
     The stores have found the `compared` frames, which are all that the scan has, to be this sender's own.
     Only a projection that is not blank shows that they are of one taking.
     """
-    status, beginning = await client.status(scan), own.partition("-")[0]
+    status = await client.status(scan)
     if (bound := status.acquisition or own) == own or status.state not in ("acquiring", "stalled"):
         return
-    if bound.startswith(f"{beginning}-") and status.state != "stalled":
+    (beginning, _, end), (its_beginning, _, its_end) = own.partition("-"), bound.partition("-")
+    if (begins_alike := beginning == its_beginning) and end and its_end and status.state != "stalled":
         return  # A file that ends otherwise may still be sending, so it is not just this one before it was mended.
     for kind, index in compared:
-        if bound == beginning or (kind == "projections" and (await client.frame(scan, kind, index, settings)).any()):
+        if begins_alike or (kind == "projections" and (await client.frame(scan, kind, index, settings)).any()):
             await client.open(scan, settings, bound)
             return
 

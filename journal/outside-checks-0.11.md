@@ -10,3 +10,25 @@ A model that had not written [acquisitions](acquisitions.md) or [the wait for re
 | All files with a blank first projection were one acquisition. A blank also let a file take over any program's scan, and hid a retake from `--follow` until its end | A blank was taken as evidence | The first projection that is not blank counts |
 
 A digest of the whole file would tell any two apart, but would read each file twice before its first frame goes. So files that differ only in the middle still share a name. They can spoil a scan that both are sent to at once, but cannot complete it.
+The first fix also kept a follower from a scan that a plain `submit` had begun, until that stalled. Only two finished files can be told apart by their ends.
+
+### What held
+
+Two runs of the outside recorder had 270 scans and series, with kills, pauses, cuts, a second ledger member down and an emptied disk. One ran before the first fix and one after it.
+It sends over plain HTTP, singly and in batches, and was given races, retakes and the step by which a sender resumes.
+
+| Tried | Outcome |
+|---|---|
+| 49 races of two acquisitions through any stores, with names of 200 emoji, or with `/../` and `%2F` | Each had one winner, whose scan completed with the right bytes |
+| 198 frames of a retake, for scans and series that were bound | None was added. One got 200, since the scan had that very frame |
+| 8 stalled scans that were resumed by their status | It always had the sender's name, and no status lost or changed one |
+| The client, `submit` and `simulate` of 0.10.0, on a cluster that 0.10.0 had begun | All work before `finalize`, and a `submit` resumes across it. After it they send new scans, but get 409 if they resume or share one, as the changelog says. The new `submit` finishes those |
+| The status and the list, after archiving and a restart | They keep the acquisition |
+
+The recorder was written for 0.9.0, and three of its rules no longer fit:
+
+- It took any 409 `conflict` as proof that the slot was saved. The 194 refusals of an acquisition were judged apart, and each had an earlier frame of another.
+- It called one re-run's failure wrong, whose series had ended with less than a window.
+- It called one re-run's refusal wrong, whose lender had no darks. The manual states both.
+
+Restores and `rebuild` were only read, beyond their tests.

@@ -85,3 +85,21 @@ Another model, which wrote none of these changes, gave these verdicts. It ran th
 | Simulated disks without pages | As strict as before. Those five files do not test the room that pages take |
 | `test_held_frames`, `quicker_seat`'s new argument, `winners` for `angles`, the fork server's threads, the tiny rush's three cores, and `CI` in `.ci/run` | As strict |
 | Later changes to `test_copied_files` and `test_watching`, up to 48ddb689 | Stricter. They keep every case and add some |
+
+## From 0.10.0 to 2fae2b75
+
+A model that wrote none of these changes read their diffs, apart from the tests of files and of senders. It ran only what the verdicts say.
+
+| Change | Verdict |
+|---|---|
+| One estimator of ignored triggers (cd57c6e8) | **Weaker, and mostly restored.** It stopped 288 of 1,140 simulated scans with one, against 921 before and 921 now. [Some kinds stay weaker](ignored-triggers.md#winning-back-what-that-cost), with expected failures. The tests demand a stall again, but for a period of just 1 ms |
+| A frame after a lag has no sure place (`test_pva_kills`) | **Restored** for a series. Any other scan is kept from turning final by its last projection, which never has one |
+| A stopped series borrows unasked, or gets a dark level of zero (311f33be) | **A wrong answer in place of a stall. Undone:** it is cancelled, and the test of the advised re-run covers darks again |
+| No expected failure for a series whose bridge is stopped | Right. Its darks may have been taken unseen, so the stall is promised |
+| The worker in the tier, split in two (106542a5) | As strict on the link: without the tier, the new test failed after 120 s. The share of two to one is now checked on the coordinator's core alone |
+| `test_loss`, `settle`, `final` and dropped spares (106542a5, 749a11e9, ba799848) | As strict or stricter. The counts leave out only sidecars that come by chance |
+| The real fault runs | Unchanged. The plans and first scans of 40 seeds are equal, as are the table of runs and the limits |
+| The judge | It gains `one_acquisition`. It excuses a 409 only after another acquisition's frame, and offers only beside a contested frame |
+| `tests/stages.py` | The same three selections, and any failure fails it. Its plugin keeps all 10,052 tests. On 32 cores the fault runs now share the machine |
+| Expected failures of centres, stacks, the report and third copies | Each is an ordinary test now, with the same input and a bound as tight |
+| Two mixed scans in `test_reviving` | The same demands. They write the old declaration, since senders can no longer mix a scan |

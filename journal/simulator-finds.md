@@ -53,7 +53,7 @@ Neither lost data or gave a wrong answer. These failures were the simulator's ow
 | Failure | Cause |
 |---|---|
 | A wide scan did not finish | Its workers were capped so that it needed 134 s |
-| Publications had other numbers after a rebuild | The ledger's stand-in served a backup for a second before it heeded `accept-loss`. The real one notes the loss before it serves |
+| Publications had other numbers after a rebuild | The ledger's stand-in served a backup for a second before it heeded `accept-loss`. The real one notes the loss before it serves. Later it began without the member that had that file, where the real one waits for all |
 | An archived scan was `asked` again after a rebuild | The backup was from before its archiving, which a rebuild rightly repeats. Clients now wait for that, and docs/backup.md says so |
 | A list lacked a series' volume | The judge took volumes for scans there. It now asks for their series |
 | A store was draining after the last order had undone that | Leaving drained it by a client that kept no history |

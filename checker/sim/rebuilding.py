@@ -109,8 +109,9 @@ def _lose_the_ledger(rig: Rig, backup: Contents | None, has_power: bool) -> None
     for disk in rig.disks.values():
         (disk.root / "ledger-mark").unlink(missing_ok=True)
     for member in rig.role("ledger"):
-        rig.disks[member.name].put_back({COPY_FILE: b""} if backup else {})
-    (rig.disks[member.name].root / ACCEPT_LOSS_FILE).touch()
+        rig.disks[member.name].put_back({})
+    # A restored ledger starts only with every member. So does the stand-in, if only one has a copy.
+    rig.disks[member.name].put_back({ACCEPT_LOSS_FILE: b"", COPY_FILE: b""} if backup else {ACCEPT_LOSS_FILE: b""})
     rig.quorum.contents = backup or Contents()
 
 

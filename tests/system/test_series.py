@@ -367,3 +367,14 @@ def test_wide_volumes_that_are_corrected_late_equal_ordinary_scans(farm, recipe)
         assert series.settings["center"] == pytest.approx(phantom.center, abs=0.5)
         expected = np.stack([volume(series, number).reference for number in range(3)])
         assert client.volumes(series.name).tobytes() == expected.tobytes()
+
+
+def test_a_new_leaders_first_status_counts_a_segment_that_began_under_no_leader(start_farm):
+    farm = start_farm(stores=2, workers=1, stall_after_s=600)
+    begin(farm, series := random_series(24))
+    farm.kill("coordinator-0")
+    send(farm, series, range(7))
+    for store in ("store-0", "store-1"):  # So that none tells of those frames.
+        farm.kill(store)
+    farm.restart("coordinator-0")
+    assert farm.status(volume(series, 0))["saved_frames"] == 4 + 7

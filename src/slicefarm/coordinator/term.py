@@ -278,7 +278,8 @@ class Term:
         if not scan.may_have_unseen_frames:
             return
         stored, oldest = RecordSet(scan.id), time.monotonic() - since_s
-        while self._looked_at.get(scan, self._loaded_at) <= oldest:
+        # Loading a series does not find the segments that began under no leader, so it counts as no look.
+        while self._looked_at.get(scan, oldest if isinstance(scan, Series) else self._loaded_at) <= oldest:
             if under_way := self._looking.get(scan):  # A lock would let its waiters through one by one.
                 await under_way.wait()
                 continue

@@ -31,4 +31,5 @@ The recorder was written for 0.9.0, and three of its rules no longer fit:
 - It called one re-run's failure wrong, whose series had ended with less than a window.
 - It called one re-run's refusal wrong, whose lender had no darks. The manual states both.
 
-Restores and `rebuild` were only read, beyond their tests.
+The outside client, 8 new seeds of the simulator and 17 scripts of earlier bugs pass as they are. `lost_ledger_drops_unfinished_scans` declares its scan again in mid-scan, and so gets 409.
+It passes once its kit names an `acquisition`, and so do three more scripts on `rebuild`. No restore was tried under load.

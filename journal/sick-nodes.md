@@ -32,7 +32,7 @@ It reports that it takes no writes, as for a failed disk. The leader now has all
 
 ## A leader that nodes cannot use
 
-It stepped down only if it heard no store, and its own machine's store was always heard. That rule is gone.
+It stepped down only if it heard no store, and its own machine's store was always heard. That rule ends with cluster version 8.
 
 | Option | Verdict |
 |---|---|
@@ -54,7 +54,7 @@ That news can be 12 s old, so the lead may move once in vain. It cannot move bac
 
 - If etcd's leader is on a machine that loses large packets both ways, its heartbeats pass but its appends do not. The ledger then stops until that member does. That was seen in one run. With the loss one way, frames waited for up to 6.6 s, probably for an election.
 - A leader gives way about 3 s after the fault. At a scan's very end that adds to the tail in full.
-- Appeals wait for cluster version 8. Until then, a leader that is cut off from all stores keeps the lead.
+- Appeals wait for cluster version 8. Until then, a leader steps down only if it hears no store at all.
 - Nothing here judges a path that only trickles. The hedges are all still there.
 
 **Tests.** `tests/system/test_sick_nodes.py`, `tests/store/test_partners.py`, `tests/coordinator/test_giving_way.py` and `tests/net/test_greeter.py`.

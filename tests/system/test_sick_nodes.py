@@ -1,6 +1,7 @@
 """Nodes that run, but cannot do their jobs. They cost a scan seconds, and are named. Slow ones move nothing."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
@@ -9,6 +10,7 @@ from checker.sim import disks
 from checker.sim.kernel import kernel
 from checker.sim.network import Fault, network
 from checker.sim.smoke import Scan
+from slicefarm.ledger import joining
 from tests.simulated import simulated, started
 
 STORES, WORKERS = ["store-0", "store-1", "store-2"], ["worker-0", "worker-1"]
@@ -113,3 +115,29 @@ async def test_slow_disks_and_slow_links_everywhere_shun_nobody_and_change_no_le
             assert not any("cannot reach" in store.trouble for store in status.stores)
             await asyncio.sleep(0.5)
         await sending
+
+
+@simulated()
+async def test_stores_whose_links_are_all_full_do_not_take_themselves_for_cut_off():
+    cluster, _ = await settled()
+    for name in STORES:
+        network.add(Fault(sources=[name], targets=STORES, bytes_per_s=300e3))
+    async with cluster.client() as client:
+        await (scan := Scan("g/jam", rows=32, columns=512, angles=60)).send(client)
+        checking, until_s = asyncio.create_task(scan.check(client)), kernel.now + 90
+        while not checking.done():
+            assert not any("cannot reach" in store.trouble for store in (await client.cluster()).stores)
+            assert kernel.now < until_s
+            await asyncio.sleep(0.5)
+        await checking
+
+
+@simulated()
+async def test_a_leader_that_hears_no_store_steps_down_before_the_upgrade_is_finalised():
+    swap = joining._swap
+    with patch.object(joining, "_swap", lambda ledger, expected, _: swap(ledger, expected, 7)):
+        cluster, leader = await settled()
+    network.add(Fault(sources=STORES, targets=[leader], is_cut=True))
+    async with cluster.client() as client:
+        assert await leaders(client, 15) == [leader, *{*COORDINATORS} - {leader}]
+        assert await tail_s(client, "g/old") < 3

@@ -15,6 +15,7 @@ from slicefarm.blobs.manifests import MANIFEST_MISSING, ManifestReader
 from slicefarm.coordinator.archive_timer import ArchiveTimer
 from slicefarm.coordinator.core.catalog_view import Entry
 from slicefarm.coordinator.core.farm import Farm
+from slicefarm.coordinator.core.fleet import STORE_LOST_S
 from slicefarm.coordinator.core.health.reach import Promptness, reaches_more
 from slicefarm.coordinator.core.notes import Topic
 from slicefarm.coordinator.core.scan import Scan
@@ -36,6 +37,7 @@ from slicefarm.model.events import EVENTS_PREFIX
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import STALLED_PREFIX, ScanKeys
 from slicefarm.model.segments import is_inner
+from slicefarm.model.versions import APPEALS
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import wait_until_set
 
@@ -344,6 +346,9 @@ class Term:
             if (appeal := self.fence.take_appeal()) and reaches_more(appeal, self.promptness, fleet):
                 waiting = " and ".join(f"{count} of the {role}s" for role, count in appeal.waiting.items())
                 raise IsolatedError(f"{waiting} reach only {appeal.standby}", appeal.standby)
+            is_deaf = len(fleet.members.coordinators) > 1 and all(store.lost for store in fleet.stores.values())
+            if is_deaf and self.stores.handshake.version < APPEALS:
+                raise IsolatedError(f"no store was heard for {STORE_LOST_S:g} s")
             if self.farm.roll_call.has_a_better_leader:
                 raise IsolatedError("its certificate has expired, or its disk hangs")
 

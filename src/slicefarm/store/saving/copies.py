@@ -87,9 +87,13 @@ class CopyWriter:
         # A draining store comes after a slow one, which would keep it filling. The orders list it as down, too.
         stores.sort(key=lambda s: (self._stores.is_down(s) and s not in draining, s in draining))
 
+        async def watched(store: str) -> None:
+            self.partners.watch_upload()
+            await write(store)
+
         async def ask(domain_of: Callable[[str], str]) -> dict[str, None]:
             async with self.partners.required():
-                return await hedger.ask(stores, write, size_bytes, 2, _DISK_SILENCE_S, domain_of)
+                return await hedger.ask(stores, watched, size_bytes, 2, _DISK_SILENCE_S, domain_of)
 
         domain_of, machine_of = self._domains(), self._stores.members.machine_of
         try:
@@ -100,7 +104,7 @@ class CopyWriter:
             # No two racks take it. An audit moves a copy once they do.
             stores.sort(key=hedger.suspects)
             holders = await ask(machine_of)
-        self.partners.saved()
+        self.partners.progressed()
         self._stores.down.difference_update(holders)  # No leader may be there to say that they are back.
         return tuple(holders)
 

@@ -1,6 +1,6 @@
 """Whether this store can reach another to take its second copies. One that cannot refuses writes, so they go elsewhere.
 
-Finished writes show that it can. While writes wait and none ends, it swaps a few kilobytes with some of the stores that
+Writes that move show that it can. While writes wait and none moves, it swaps a few kilobytes with some of the stores that
 the leader hears. That needs no disk and no turn, so a store that is merely busy still answers.
 """
 
@@ -14,6 +14,7 @@ from typing import NoReturn
 from slicefarm.blobs.client import Stores
 from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.hedging import ON_UPLOAD
 from slicefarm.net.loops import next_beat, run_together
 
 log = logging.getLogger(__name__)
@@ -30,7 +31,7 @@ class Partners:
         self._node, self._stores = node, stores
         self.unreached = frozenset[str]()
         """Empty unless this store is cut off."""
-        self._waiting, self._has_saved = set[asyncio.Timeout](), False
+        self._waiting, self._has_progressed = set[asyncio.Timeout](), False
 
     @property
     def trouble(self) -> str:
@@ -53,14 +54,24 @@ class Partners:
         finally:
             self._waiting.discard(ending)
 
-    def saved(self) -> None:
-        self._has_saved = True
+    def progressed(self) -> None:
+        self._has_progressed = True
+
+    def watch_upload(self) -> None:
+        """This task's bytes count as they arrive. On full links a trial fails too, and ending writes adds to the jam."""
+        note_upload = ON_UPLOAD.get()
+
+        def moved() -> None:
+            note_upload()
+            self.progressed()
+
+        ON_UPLOAD.set(moved)
 
     async def keep_checking(self) -> NoReturn:
         while True:
-            self._has_saved = False
+            self._has_progressed = False
             await next_beat(_LOOK_S)
-            if self.unreached or (self._waiting and not self._has_saved):
+            if self.unreached or (self._waiting and not self._has_progressed):
                 before, self.unreached = self.unreached, await self._try_some()
                 if self.unreached and not before:
                     log.warning("%s.", self.trouble, extra={"event": "cut_off"})
@@ -73,14 +84,14 @@ class Partners:
         others = (it for it in members.in_zone(self._node.zone) if members.machines([it, self._node.name]) == 2)
         running = [it for it in others if it not in self._stores.down]
         tried = random.sample(running, min(len(running), _MOST_TRIED))
-        if not tried or await run_together(self._saves_soon(), *map(self._answers, tried)):
+        if not tried or await run_together(self._progresses_soon(), *map(self._answers, tried)):
             return frozenset()
         return frozenset(tried) - self._stores.down
 
-    async def _saves_soon(self) -> bool:
+    async def _progresses_soon(self) -> bool:
         for _ in range(_LOOKS):
             await asyncio.sleep(_LOOK_S)
-            if self._has_saved:
+            if self._has_progressed:
                 return True
         return False
 

@@ -33,3 +33,15 @@ The recorder was written for 0.9.0, and three of its rules no longer fit:
 
 The outside client, 8 new seeds of the simulator and 17 scripts of earlier bugs pass as they are. `lost_ledger_drops_unfinished_scans` declares its scan again in mid-scan, and so gets 409.
 It passes once its kit names an `acquisition`, and so do three more scripts on `rebuild`. No restore was tried under load.
+
+Restores and `rebuild` were only read, beyond their tests.
+
+## Sick nodes
+
+A model that had not written [the rules for cut-off stores and leaders](sick-nodes.md) checked them. No slice was wrong, and no frame was lost.
+
+| Found | Cause | Fix |
+|---|---|---|
+| In the simulator, with 300 kB/s from each store to the others, all three took themselves for cut off. A scan that takes 46 s without that rule was unfinished after 150 s | The trial shared the full links. Each refusal ended writes that were still moving, and they were sent again | A copy whose bytes move counts as progress. The scan takes 46 s again |
+| At cluster version 7, a leader that heard no store still led after 60 s | The earlier rule was gone, and appeals wait for version 8 | That rule holds until version 8 |
+| When nodes lose each new leader in turn, the lead moves after 3, 3, 3, 7, 7, 17 and 17 s | A coordinator that has given way rests, even if the leader hears nobody | None. The rest is what keeps the lead from flapping, and it can reach five minutes |

@@ -1,6 +1,6 @@
 """Whether this store can reach another to take its second copies. One that cannot refuses writes, so they go elsewhere.
 
-Writes that move show that it can. While writes wait and none moves, it swaps a few kilobytes with some of the stores that
+Writes that move show that it can. While writes wait and none moves, it swaps a few kilobytes with some stores that
 the leader hears. That needs no disk and no turn, so a store that is merely busy still answers.
 """
 
@@ -58,7 +58,7 @@ class Partners:
         self._has_progressed = True
 
     def watch_upload(self) -> None:
-        """This task's bytes count as they arrive. On full links a trial fails too, and ending writes adds to the jam."""
+        """This task's bytes count as they move. On full links trials fail, and ending writes adds to the jam."""
         note_upload = ON_UPLOAD.get()
 
         def moved() -> None:

@@ -34,8 +34,6 @@ The recorder was written for 0.9.0, and three of its rules no longer fit:
 The outside client, 8 new seeds of the simulator and 17 scripts of earlier bugs pass as they are. `lost_ledger_drops_unfinished_scans` declares its scan again in mid-scan, and so gets 409.
 It passes once its kit names an `acquisition`, and so do three more scripts on `rebuild`. No restore was tried under load.
 
-Restores and `rebuild` were only read, beyond their tests.
-
 ## Sick nodes
 
 A model that had not written [the rules for cut-off stores and leaders](sick-nodes.md) checked them. No slice was wrong, and no frame was lost.

@@ -36,6 +36,8 @@ def test_a_seed_repeats_after_other_seeds_on_fewer_cores_and_in_another_checkout
     assert len({line.split()[-1] for line in together}) == 4
     for package in (ROOT / "benchmarks", ROOT / "checker", ROOT / "src/slicefarm"):
         shutil.copytree(package, tmp_path / package.name, ignore=shutil.ignore_patterns("__pycache__"))
+    for path in tmp_path.rglob("*"):
+        os.utime(path)  # A copy keeps its source's time, whatever that is.
     otherwise = {"root": tmp_path, "PYTHONHASHSEED": "2", "PYTHONMALLOC": "malloc"}
     alone = simulate("--seeds", "2:4", "--log", cores=min(os.sched_getaffinity(0)), **otherwise)
     assert alone.stdout.splitlines() == together[2:]

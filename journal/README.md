@@ -4,8 +4,7 @@ Each entry records one decision: the problem, the options with their figures, th
 describes the code as it was then, and points to any later entry that reversed it. [The documents](../README.md#documents)
 describe it as it is.
 
-Each file named `bug-*.md`, which this index does not list, tells of one bug found since 0.7.0: who found it, how it
-showed, its cause, its fix and its test.
+[The bugs](bugs/README.md) have an index of their own. [growth-0.11](growth-0.11.md) has the state of the work on the next release.
 
 ## Storing and moving data
 

@@ -3,7 +3,7 @@
 **Problem.** Senders with equal settings joined one scan, so a retake under the same name could fill the gaps of the first taking.
 The slices were then final, wrong, and without a warning. `two_senders_mix_a_scan` and `two_senders_mix_one_scan` showed it, and so did seven expected failures.
 
-Release 0.10.0 [guessed](bug-two-senders-mix-one-scan.md) from refusals: the client held back frames, stores noted conflicts in the ledger, and the leader judged runs of them by their times.
+Release 0.10.0 [guessed](bugs/clients/two-senders-mix-one-scan.md) from refusals: the client held back frames, stores noted conflicts in the ledger, and the leader judged runs of them by their times.
 That took 400 lines, and added a second to the tail of any scan that was opened twice. It could not work, since a retake that sends just the missing frames makes the same requests as a resumption.
 
 **Decision.** Ask for the fact. A sender names its acquisition, and the first saved frame binds the scan to it.

@@ -8,78 +8,78 @@ Another model, which wrote none of the fixes, gave these verdicts. The linked en
 
 | | What happened | Verdict |
 |---|---|---|
-| L1, L2 | A flipped bit in etcd's files hid a write, or revived a key | [Fixed](bug-flipped-bits-pass-in-etcd.md) |
+| L1, L2 | A flipped bit in etcd's files hid a write, or revived a key | [Fixed](bugs/ledger/flipped-bits-pass-in-etcd.md) |
 | L3, L4 | `up` keeps both copies on one disk, and the archive both on one file system | A limit |
-| L5 | A bare mount point became the archive | [Fixed in part](bug-archive-claimed-on-trust.md). One that looks like a plain folder is open, and can have no fix |
-| L6 | A copy that was upgraded first owned the archive | [Fixed](bug-archive-claimed-on-trust.md) |
+| L5 | A bare mount point became the archive | [Fixed in part](bugs/upkeep/archive-claimed-on-trust.md). One that looks like a plain folder is open, and can have no fix |
+| L6 | A copy that was upgraded first owned the archive | [Fixed](bugs/upkeep/archive-claimed-on-trust.md) |
 | L7 | An archive that loses synced files | A limit |
 | L8 | Both copies of a manifest are lost | A limit |
-| L9 | Each takeover restarted the wait for a silent store. A slice with no copy may stay lost | The wait is [fixed](bug-repair-waits-and-misjudges.md). The rest is a limit |
-| L10 | Two bad etcd disks, or one of SQLite, lose records | A limit. [A backup under a later log](bug-backup-over-stale-wal.md) raised no alarm, which is fixed. For the other silent case, see W1 |
-| L11 | An export missed a write-back error | [Fixed](bug-export-vouches-for-unread-pixels.md) |
+| L9 | Each takeover restarted the wait for a silent store. A slice with no copy may stay lost | The wait is [fixed](bugs/upkeep/repair-waits-and-misjudges.md). The rest is a limit |
+| L10 | Two bad etcd disks, or one of SQLite, lose records | A limit. [A backup under a later log](bugs/recovery/backup-over-stale-wal.md) raised no alarm, which is fixed. For the other silent case, see W1 |
+| L11 | An export missed a write-back error | [Fixed](bugs/clients/export-vouches-for-unread-pixels.md) |
 | L12 | Copies from 0.5.0 are lost with their index | A limit, since repair replaces them |
-| L13 | A bridge that is killed loses the frames in its memory | Unlisted frames, and large ones with memory full, are [fixed](bug-spool-loses-frames-to-its-disk.md). The rest is a limit |
+| L13 | A bridge that is killed loses the frames in its memory | Unlisted frames, and large ones with memory full, are [fixed](bugs/bridges/spool-loses-frames-to-its-disk.md). The rest is a limit |
 
 ## Wrong answers
 
 | | What happened | Verdict |
 |---|---|---|
-| W1 | A ledger that had gone back was served | [Fixed in part](bug-older-ledger-served-first.md). A snapshot, with its only witness down, is open, and can have no fix |
-| W2 | A link outlived its scan | [Fixed](bug-link-outlives-deletion.md) |
-| W3 | A wrong centre behind stripes had no doubt | [Fixed](bug-centre-behind-stripes.md) |
-| W4, W5 | A featureless half acquisition is not solved, and some wrong angles have no finding | A limit. [Starved samples](bug-shuffled-angles-behind-a-starved-sample.md) are open in part |
-| W6 | Tables of angles and radians were misread | [Fixed](bug-angles-with-two-readings.md) |
-| W7, W8 | Live view completes or stays in a scan | [Fixed in part](bug-pva-frames-dropped-as-live-view.md). The rest is open, and [can have no fix](bug-pva-streams-with-two-readings.md) |
+| W1 | A ledger that had gone back was served | [Fixed in part](bugs/ledger/older-ledger-served-first.md). A snapshot, with its only witness down, is open, and can have no fix |
+| W2 | A link outlived its scan | [Fixed](bugs/upkeep/link-outlives-deletion.md) |
+| W3 | A wrong centre behind stripes had no doubt | [Fixed](bugs/engine/centre-behind-stripes.md) |
+| W4, W5 | A featureless half acquisition is not solved, and some wrong angles have no finding | A limit. [Starved samples](bugs/engine/shuffled-angles-behind-a-starved-sample.md) are open in part |
+| W6 | Tables of angles and radians were misread | [Fixed](bugs/files/angles-with-two-readings.md) |
+| W7, W8 | Live view completes or stays in a scan | [Fixed in part](bugs/bridges/pva-frames-dropped-as-live-view.md). The rest is open, and [can have no fix](bugs/bridges/pva-streams-with-two-readings.md) |
 | W9 | Detectors' streams have no checksum | A limit |
-| W10 | Two senders completed a scan as a mixture | [Fixed](bug-two-seeds-mix.md) for `simulate` and `submit`. Plain HTTP is a limit |
-| W11 | Flats that show a sample, or lie among the projections, were used | [Both](bug-flats-show-a-faint-sample.md) [are named](bug-many-flats-among-projections.md) now. That they are used is open, after attempts that failed |
-| W12 | The report gave wrong tilts, and false alarms | [Fixed in part](bug-good-scans-blamed-for-their-angles.md). [Wide samples](bug-wide-porous-samples-tilt.md) with faint details are open |
+| W10 | Two senders completed a scan as a mixture | [Fixed](bugs/files/two-seeds-mix.md) for `simulate` and `submit`. Plain HTTP is a limit |
+| W11 | Flats that show a sample, or lie among the projections, were used | [Both](bugs/engine/flats-show-a-faint-sample.md) [are named](bugs/engine/many-flats-among-projections.md) now. That they are used is open, after attempts that failed |
+| W12 | The report gave wrong tilts, and false alarms | [Fixed in part](bugs/files/good-scans-blamed-for-their-angles.md). [Wide samples](bugs/engine/wide-porous-samples-tilt.md) with faint details are open |
 | W13 | A partial off-centre turn is off by 8%, and ring removal moves values by 5% | A limit |
-| W14 | Health was `ok` with a disk that refused writes, and a loss was reported wrongly | [Both](bug-hung-store-disk-passes-as-well.md) are [fixed](bug-repair-waits-and-misjudges.md) |
+| W14 | Health was `ok` with a disk that refused writes, and a loss was reported wrongly | [Both](bugs/upkeep/hung-store-disk-passes-as-well.md) are [fixed](bugs/upkeep/repair-waits-and-misjudges.md) |
 
 ## Crashes and hangs
 
 | | What happened | Verdict |
 |---|---|---|
-| C1 | A scan killed each next worker | [Fixed](bug-rows-that-kill-workers.md), also for [containers](bug-scan-kills-whole-containers.md) |
-| C2, C3 | Stores that were short of CPU collapsed | [Fixed](bug-starved-stores-collapse.md). Late scans there are T1 |
+| C1 | A scan killed each next worker | [Fixed](bugs/admission/rows-that-kill-workers.md), also for [containers](bugs/admission/scan-kills-whole-containers.md) |
+| C2, C3 | Stores that were short of CPU collapsed | [Fixed](bugs/upkeep/starved-stores-collapse.md). Late scans there are T1 |
 | C4, C5 | A second ledger fault stops the cluster | A limit |
-| C6, C7 | Many long scans slowed a takeover, or caused one | [Fixed](bug-slow-takeover-with-long-scans.md) for a standby that counted too soon. Without processors to spare it is a limit |
+| C6, C7 | Many long scans slowed a takeover, or caused one | [Fixed](bugs/ledger/slow-takeover-with-long-scans.md) for a standby that counted too soon. Without processors to spare it is a limit |
 | C8 | Ten years of scans make a restart slow | A matter of speed. Not worked on |
-| C9 | A re-run, a drain and a half published scan never ended | [All](bug-admission-ignores-the-archive.md) [three](bug-drains-wait-for-damage.md) are [fixed](bug-half-published-scan-never-ends-after-an-upgrade.md) |
-| C10 | Three runs stalled with no cause found | [No open bug](bug-failures-with-no-cause.md#three-slow-runs) |
+| C9 | A re-run, a drain and a half published scan never ended | [All](bugs/upkeep/admission-ignores-the-archive.md) [three](bugs/upkeep/drains-wait-for-damage.md) are [fixed](bugs/engine/half-published-scan-never-ends-after-an-upgrade.md) |
+| C10 | Three runs stalled with no cause found | [No open bug](bugs/upkeep/failures-with-no-cause.md#three-slow-runs) |
 | C11 | etcd 3.6 was never run | Not reached. Neither Debian 12 nor conda-forge had it |
 
 ## Security
 
 | | What happened | Verdict |
 |---|---|---|
-| S1 | A worker can publish a wrong slice | [Fixed in part](bug-faulty-workers-slice.md). The rest is open, and has no fix short of computing everything twice |
+| S1 | A worker can publish a wrong slice | [Fixed in part](bugs/admission/faulty-workers-slice.md). The rest is open, and has no fix short of computing everything twice |
 | S2, S3, S4 | Nodes are trusted with data and tokens, and tokens are coarse | A limit |
-| S5 | A worker beside a coordinator could read the secret | [Fixed](bug-secrets-within-reach.md) |
-| S6 | False tokens cost ledger reads, and five groups used up a store | [Both](bug-secrets-within-reach.md) are [fixed](bug-one-group-uses-up-a-node.md) |
-| S7 | A revoked token came back with its id | [Fixed](bug-token-returns-with-its-id.md). A download that has begun is a limit |
+| S5 | A worker beside a coordinator could read the secret | [Fixed](bugs/clients/secrets-within-reach.md) |
+| S6 | False tokens cost ledger reads, and five groups used up a store | [Both](bugs/clients/secrets-within-reach.md) are [fixed](bugs/clients/one-group-uses-up-a-node.md) |
+| S7 | A revoked token came back with its id | [Fixed](bugs/clients/token-returns-with-its-id.md). A download that has begun is a limit |
 
 ## Time, overload and clean-up
 
 | | What happened | Verdict |
 |---|---|---|
-| T1, T5, T6 | Starved stores made scans late, also through their readers | [Fixed](bug-admission-misjudges-starved-stores.md) [in part](bug-starved-stores-collapse.md), and open |
-| T2 | A rush behind a full link | [Fixed](bug-rush-behind-full-link.md) |
-| T3 | A worker that was lost late | [Fixed](bug-bad-luck-at-a-scans-end.md) |
-| T4 | A rush on slow disks | Open. [A fix was undone](bug-rush-on-slow-disks.md) |
-| T7, T8 | Seeds 78 and 89 | [Fixed](bug-failures-with-no-cause.md), by their likely causes |
-| T9, T10 | The day failed on four cores, and a long one grew | Open. [Three causes are mended](bug-long-day-grows.md), but no long day has passed |
-| T11 | A re-run from a slow archive was late | [Fixed in part](bug-admission-ignores-the-archive.md). The first such re-run is open |
-| T12 | Scans lost their deadline by rule | Fixed for one that [stalls](bug-detector-breaks-its-forecast.md), [waits](bug-waiting-scan-called-blocked.md), has [no forecast](bug-accepted-without-a-forecast.md) or is [declared early](bug-scan-declared-early-is-late.md) |
+| T1, T5, T6 | Starved stores made scans late, also through their readers | [Fixed](bugs/admission/admission-misjudges-starved-stores.md) [in part](bugs/upkeep/starved-stores-collapse.md), and open |
+| T2 | A rush behind a full link | [Fixed](bugs/admission/rush-behind-full-link.md) |
+| T3 | A worker that was lost late | [Fixed](bugs/admission/bad-luck-at-a-scans-end.md) |
+| T4 | A rush on slow disks | Open. [A fix was undone](bugs/admission/rush-on-slow-disks.md) |
+| T7, T8 | Seeds 78 and 89 | [Fixed](bugs/upkeep/failures-with-no-cause.md), by their likely causes |
+| T9, T10 | The day failed on four cores, and a long one grew | Open. [Three causes are mended](bugs/files/long-day-grows.md), but no long day has passed |
+| T11 | A re-run from a slow archive was late | [Fixed in part](bugs/upkeep/admission-ignores-the-archive.md). The first such re-run is open |
+| T12 | Scans lost their deadline by rule | Fixed for one that [stalls](bugs/admission/detector-breaks-its-forecast.md), [waits](bugs/admission/waiting-scan-called-blocked.md), has [no forecast](bugs/admission/accepted-without-a-forecast.md) or is [declared early](bugs/admission/scan-declared-early-is-late.md) |
 | T13 | The forecast is no bound | [No bug](forecasts-and-short-scans.md) |
-| T14 | Eight scans each got an eighth of a store | Open. [Two fixes failed](bug-starved-stores-collapse.md#eight-scans-that-each-get-an-eighth) |
+| T14 | Eight scans each got an eighth of a store | Open. [Two fixes failed](bugs/upkeep/starved-stores-collapse.md#eight-scans-that-each-get-an-eighth) |
 | T15 | Takeovers took over 3 s on overloaded machines | A limit. See C7, and [seed 171](fault-runs.md#seeds-28-62-and-171) |
-| T16 | Stragglers were not backed up | [Fixed](bug-stragglers-never-backed-up.md), also for [uplinks that all but stop](bug-slow-uplinks-have-no-pace.md) |
+| T16 | Stragglers were not backed up | [Fixed](bugs/admission/stragglers-never-backed-up.md), also for [uplinks that all but stop](bugs/admission/slow-uplinks-have-no-pace.md) |
 | T17, T21 | Idle cores with four beamlines, and a slow overview | Matters of speed. Not worked on |
-| T18 | Scans that would fit are refused | [Open](bug-fitting-scans-refused.md), and not tried |
+| T18 | Scans that would fit are refused | [Open](bugs/admission/fitting-scans-refused.md), and not tried |
 | T19 | Some space is freed only with its scan | A limit |
-| T20 | Audits fell behind | [Fixed](bug-audits-fall-behind-tiny-scans.md), also [after a takeover](bug-repairs-wait-for-each-ledger-call.md) |
+| T20 | Audits fell behind | [Fixed](bugs/upkeep/audits-fall-behind-tiny-scans.md), also [after a takeover](bugs/ledger/repairs-wait-for-each-ledger-call.md) |
 | T22 | A scan can end `failed` | A limit |
 
 ## The limits

@@ -82,7 +82,7 @@ At first that took three private attributes of pyOpenSSL, [which are gone](tls.m
 ## One queue
 
 A store that was short of CPU had a second queue for readers, with two shares of its time, a count of the frames that kept their scan's timetable, and a door at which readers' connections were left unread.
-The share depended on a guess at whether a detector was being held up, which [a store cannot know](bug-readers-starve-on-a-crowded-machine.md). All of that is gone.
+The share depended on a guess at whether a detector was being held up, which [a store cannot know](bugs/admission/readers-starve-on-a-crowded-machine.md). All of that is gone.
 Each step of a read now takes a turn at the gate. While a strained store has scans to save, it gives one such turn at a time, and rests for eight times as long after it.
 The price is that the requests of readers who keep hanging up and calling again are parsed, as they always were under TLS.
 

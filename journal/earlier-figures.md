@@ -435,7 +435,7 @@ were first used for these runs. Times are in seconds, and bold figures miss thei
 
 The stores' disk and CPU were last made scarce on 0.6.0, at 200%. No deadline was missed, but acknowledgements took 13.5 and 16.0 s at p99, and **32% and 55%** of
 the frames' bytes were sent in vain, against a target of 5%. [The journal](shift-runs.md) has those runs, and the waits of readers and refusals.
-In [one run of 0.8.0](bug-starved-stores-collapse.md) on a busy machine, with the stores' CPU at 200%, every scan finished. But **5 of 11 missed their deadlines**, and 69% of the bytes were sent in vain.
+In [one run of 0.8.0](bugs/upkeep/starved-stores-collapse.md) on a busy machine, with the stores' CPU at 200%, every scan finished. But **5 of 11 missed their deadlines**, and 69% of the bytes were sent in vain.
 
 ## The shift on 0.8.0 beside 0.7.0
 

@@ -31,4 +31,4 @@ size. With all three bounded, the scan above completes and no worker dies.
 ## Left alone
 
 A task that crashes the process itself, in native code, still looked like a lost machine. That was
-[mended later](bug-rows-that-kill-workers.md).
+[mended later](bugs/admission/rows-that-kill-workers.md).

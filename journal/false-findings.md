@@ -1,7 +1,7 @@
 # False findings of sound scans
 
 The report blamed five kinds of sound scan, and the search missed the centre of two. Earlier fixes had widened a limit, which
-[hid true findings](bug-falling-beam-hid-a-moving-sample.md). So each attempt here measures the cause in the frames, and was kept only if it lost no true finding.
+[hid true findings](bugs/engine/falling-beam-hid-a-moving-sample.md). So each attempt here measures the cause in the frames, and was kept only if it lost no true finding.
 
 Each change was switched off and on by itself, on the same scans, with new seeds from 9100 on. The phantoms are those of `experiments/checks`.
 
@@ -54,5 +54,5 @@ In a steady beam, 1 and 8 are named. The warnings at half a degree were hardly m
 
 ## What is left
 
-Flats in a beam that has settled can still get a warning. Their frames [can be those of a faulty scan](bug-sound-flats-refused-as-mixed-up.md). Four of six such false warnings would go
+Flats in a beam that has settled can still get a warning. Their frames [can be those of a faulty scan](bugs/engine/sound-flats-refused-as-mixed-up.md). Four of six such false warnings would go
 if the flats had to equal an end view to within the noise. That was not done, since a sample that stands a little askew for its flats would then pass unnamed.

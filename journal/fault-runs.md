@@ -258,8 +258,8 @@ and ran on virtual machines of four cores. The later ones ran on a few cores of 
 
 | Check | Commit | Result |
 |---|---|---|
-| `campaign`, seeds 0 to 199 | 49c6fdc | 198 seeds kept every promise. Seeds 78 and 89 broke `archive_matches` and `reruns_admitted`. [Bugs that do just that](bug-failures-with-no-cause.md) are fixed |
-| `campaign` with the sequel, seeds 60 to 95 | 3d49b8c | 35 seeds kept every promise. In seed 69 `ready` waited for a false alarm, whose [cause is fixed](bug-deleted-draft-blames-the-disk.md) |
+| `campaign`, seeds 0 to 199 | 49c6fdc | 198 seeds kept every promise. Seeds 78 and 89 broke `archive_matches` and `reruns_admitted`. [Bugs that do just that](bugs/upkeep/failures-with-no-cause.md) are fixed |
+| `campaign` with the sequel, seeds 60 to 95 | 3d49b8c | 35 seeds kept every promise. In seed 69 `ready` waited for a false alarm, whose [cause is fixed](bugs/upkeep/deleted-draft-blames-the-disk.md) |
 | `overload` for `compute`, `memory`, `link` and `disk`, once each on four cores of a busy machine | 0.9.0 | Every promise was kept, with delays of under 0.9 s against 2 |
 | `overload --scarce sums` | Before 1561309 | Every promise was kept, with tails of up to 47 s |
 | `overload --scarce stores`, on four cores of a busy machine | 0.9.0 | It **broke `earlier_scans_undelayed`**. Two pairs could not be compared, and the third differed by 7.7 s |
@@ -267,14 +267,14 @@ and ran on virtual machines of four cores. The later ones ran on a few cores of 
 | `day` | 49c6fdc | Every promise was kept on 32 shared cores. On four, it broke `level_tails`, and `everything_finishes` when the last scans were not read back in time. So it did on three, before 9eed067 |
 | `day --periods 42` | ed37505 | It **broke `level_tails` and `level_usage`**. One period's worst tail was 2.51 s, against 1.60 at first. Two ledger members grew from about 160 to 210 MB, and a store's open files from 162 to 229 |
 | `campaign`, seeds 0 to 17, six at once on 28 free cores | 045a516 | Every promise was kept |
-| `campaign`, seeds 100 to 199, four at once on ten cores of a busy machine | e22635a | 96 kept every promise. Seeds 134 and 138 broke `tokens_work`, by [a bug that is fixed](bug-poll-gets-another-tokens-refusal.md). Seed 151 **broke `back_after_second_restart`**, with 10.8 s against 10, and seed 158 **`readable_with_one_down`**, with 6.4 s against 5. Those cores were saturated, which is the likely cause but is not proven |
+| `campaign`, seeds 100 to 199, four at once on ten cores of a busy machine | e22635a | 96 kept every promise. Seeds 134 and 138 broke `tokens_work`, by [a bug that is fixed](bugs/clients/poll-gets-another-tokens-refusal.md). Seed 151 **broke `back_after_second_restart`**, with 10.8 s against 10, and seed 158 **`readable_with_one_down`**, with 6.4 s against 5. Those cores were saturated, which is the likely cause but is not proven |
 | `campaign`, seeds 18 to 34, four at once on twelve cores that the tests also used | bd4f1c7 | 14 kept every promise. Seed 20 **broke `quick_takeover`**, with 3.08 s against 3, and seeds 21 and 28 **`readable_with_one_down`**, with 6.6 and 6.7 s. In each, requests took about 1 s even before the fault |
 | `campaign`, seeds 20, 21, 28, 134, 151 and 158, together on 32 free cores | e9ea59a | Every promise was kept. That fits starvation as the cause of the missed times, and does not prove it |
 | A separate client with TLS, for 22 minutes: 59,589 requests and 236 faults, 24 of them losses of power | e22635a | No promise was broken. Times were not judged, since the machine was busy |
 | `campaign`, seeds 0 and 1, together on three cores of a busy machine | a953b9f | Both **ran out of time**, since the checker itself starved: its timeouts of 2 s took 4 s. Alone on those cores, and on 14ada01, each kept every promise |
-| `campaign`, seeds 0, 1, 2, 6 and 7, each on three cores of a busy machine | 14ada01 | Three kept every promise. Seed 2 **broke `spare_node_can_go` and `frames_read_back`**: with a store stopped, most reads timed out for a minute, though both copies were sound. Readers [starved in the same way](bug-readers-starve-on-a-crowded-machine.md) in a directed run. Seed 6 ran out of time, and broke `everything_finishes` and `back_after_second_restart` |
+| `campaign`, seeds 0, 1, 2, 6 and 7, each on three cores of a busy machine | 14ada01 | Three kept every promise. Seed 2 **broke `spare_node_can_go` and `frames_read_back`**: with a store stopped, most reads timed out for a minute, though both copies were sound. Readers [starved in the same way](bugs/admission/readers-starve-on-a-crowded-machine.md) in a directed run. Seed 6 ran out of time, and broke `everything_finishes` and `back_after_second_restart` |
 | `campaign`, seeds 2 and 6, each on three cores of a less busy machine | 8fc153f | Seed 6 kept every promise. Seed 2 **broke `readable_with_one_down`** alone, with 6.0 s against 5, while saving a frame took 0.6 to 0.9 s |
-| Random scans and re-runs against `reconstruct`, with kills, pauses and little memory | b65906b | 315 were compared, and had the same bytes. `reconstruct` [refused three wrongly](bug-lost-beam-passes-for-the-sample.md) |
+| Random scans and re-runs against `reconstruct`, with kills, pauses and little memory | b65906b | 315 were compared, and had the same bytes. `reconstruct` [refused three wrongly](bugs/engine/lost-beam-passes-for-the-sample.md) |
 | A separate client on one machine, with 15 kills, pauses and restarts | b8a5f14 | The promises on frames and slices held |
 | A rush of large slices behind a link of 15 MB/s | 94a681d | None of 9 accepted scans missed its deadline of 20 s, and the first was delayed by 0.7 s |
 
@@ -320,9 +320,9 @@ They were `campaign` 0 to 87, `lost_rack,two_disks,join,leave` 100 to 104, `mixe
 |---|---|---|
 | 3 | A ledger member that had been voted out could not read its own files. With one other disk emptied, the ledger stopped for good | Fixed, and the seed passed |
 | 15, 20, 21, 42, 48, 49, 50 | The checker waited for parts of a scan with one flat and no centre. Such scans had just been moved to the exact pass, which has none | They get two flats, and all have since passed. So no wide scan with one flat and no centre meets faults |
-| 48, once it got further | [A write met its scan's erasure](bug-write-meets-erase.md), and the store blamed its disk for a minute | Fixed, and the seed passed |
+| 48, once it got further | [A write met its scan's erasure](bugs/upkeep/write-meets-erase.md), and the store blamed its disk for a minute | Fixed, and the seed passed |
 | 1, 101, 104 | Stores were emptied, and a few frames of a deleted scan were then kept in doubt, which breaks `no_orphans` | **Open.** A looser rule for erasing could take the last copy of a real scan |
-| 2, 33 | After a loss of power most of the checker's calls timed out, so it did not finish in 60 s. Its own timers fired 0.6 to 0.8 s late | [It was the checker](bug-timeouts-after-a-loss-of-power.md) |
+| 2, 33 | After a loss of power most of the checker's calls timed out, so it did not finish in 60 s. Its own timers fired 0.6 to 0.8 s late | [It was the checker](bugs/checks/timeouts-after-a-loss-of-power.md) |
 
 The first guess for seed 15 was that its scan had stalled before capped workers could make parts. Feeding the stalled scan was read twice and found sound, and the seed failed again.
 The histories had the answer: every scan that hung had one flat.
@@ -335,7 +335,7 @@ These ran one at a time, on three cores of a busy machine, on several commits be
 
 | Run | Outcome |
 |---|---|
-| `campaign`, seed 1 | It passed twice. Once it ran out of time while other tests shared its cores. Once, on other cores, it [kept a deleted scan](bug-deleted-archived-scan-stays-on-an-old-disk.md). Only the last pass had that fix |
+| `campaign`, seed 1 | It passed twice. Once it ran out of time while other tests shared its cores. Once, on other cores, it [kept a deleted scan](bugs/upkeep/deleted-archived-scan-stays-on-an-old-disk.md). Only the last pass had that fix |
 | `campaign`, seed 15, with its wide scans of one flat again | Passed |
 | `lost_rack,two_disks,join,leave`, seeds 101 and 104 | Each passed twice |
 | `silent_rack,shared_machine,moved_store,cancelled_series`, seeds 1 to 3 | Passed |

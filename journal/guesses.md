@@ -63,7 +63,7 @@ This is also why a rule of the search could not be deleted yet, even if it were 
 
 ## The report
 
-See the entries on [a drift](bug-drift-blamed-on-the-angles.md), [loose grains](bug-centring-loose-grains.md), and [plates, flats and stacks](bug-plates-flats-and-far-heights.md).
+See the entries on [a drift](bugs/files/drift-blamed-on-the-angles.md), [loose grains](bugs/engine/centring-loose-grains.md), and [plates, flats and stacks](bugs/engine/plates-flats-and-far-heights.md).
 
 Of the 15 sound scans that are still blamed, 6 are faint samples in a settled beam that get `motion`, since their halves seem to mirror. That test names 4 of 20 full turns that were declared as half, and refuses nothing, so it stays.
 

@@ -1,7 +1,7 @@
 # Trusting a camera's counters, and letting time stamps warn
 
 **Problem.** Two estimators, of 390 lines, held a fly scan's frames back until their time stamps proved them. Each fix of one case had broken another
-([first](bug-pva-ignored-trigger.md), [last](bug-ignored-trigger-with-no-doubt.md)). A clock that ticks just over once a frame still cost a sound scan the rest of its frames,
+([first](bugs/bridges/pva-ignored-trigger.md), [last](bugs/bridges/ignored-trigger-with-no-doubt.md)). A clock that ticks just over once a frame still cost a sound scan the rest of its frames,
 and very uneven stamps still gave a complete scan with wrong angles. The first cannot be cured by a better guess: a skipped tick and an ignored trigger give the same stamps.
 
 | Option | Verdict |

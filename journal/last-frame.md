@@ -43,7 +43,7 @@ A worker that had to lag by three windows before it gained one gave 6.2, 6.6 and
 | One slow store stopped a worker's fetching | A chunk filled the window until its last store had answered | Frames leave the window as they come. A store that took over twice the usual time is passed over for 5 s, and the last second has its own budget of hedges |
 | The way back idled | A part spends more time at two stores than on the link, and the window was halved near the end | Parts set out at the window's rate, and two windows may be under way |
 | The search ended after 1.1 s | It began with the last projection, and shared the interpreter with the sums | It begins 3 s early and waits for its frames, on two workers if there are eight. Fetching ahead by a second list of its frames was not needed |
-| The last fetch seemed to take 0.16 s | I blamed the link. It was [the report's rows](bug-closing-flats-held-up-the-report.md), on the event loop | They are fed during the scan |
+| The last fetch seemed to take 0.16 s | I blamed the link. It was [the report's rows](bugs/engine/closing-flats-held-up-the-report.md), on the event loop | They are fed during the scan |
 | A new leader cost 0.8 s more | Its first orders called the search off | A search that has its frames goes on. A silent searcher is replaced after 0.75 s |
 | Rows were not closed while their last sector was on its way | The last part needs its base | It counts on that sector, and waits only to be sent |
 | With four passes the link idled for 1.6 s | The early window shuts when the sums end, and the first correction took 2.1 s | Sectors use what last parts leave of their window. The tail went from 6.3 to 5.9 s |

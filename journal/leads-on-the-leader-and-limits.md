@@ -11,9 +11,9 @@ Models that tested 0.9.0 from outside left these leads. Each fix has a test that
 | A failed scan's centre is "to be searched for", and `export` advises a plain `rerun` | **Real.** It is "not known", and the cause comes first | `tests/export/test_managing.py` |
 | `--flats-from` with `--skip-flats` says that the scan has 0 flats | **Real.** It is still refused, but says to skip them in a re-run | The same |
 | Two examples fail on the manual's own scans | **Real.** Their numbers are changed | |
-| A large etcd ledger cannot be backed up | [Fixed](bug-large-ledger-cannot-be-backed-up.md) | |
-| Copying and verifying a large blob have fixed limits | [Fixed](bug-drains-that-never-end.md) | |
-| A read of the archive that timed out goes on decoding | Decoding has [left those threads](bug-archived-wide-slice.md), and keeps its lock to the end | |
+| A large etcd ledger cannot be backed up | [Fixed](bugs/ledger/large-ledger-cannot-be-backed-up.md) | |
+| Copying and verifying a large blob have fixed limits | [Fixed](bugs/upkeep/drains-that-never-end.md) | |
+| A read of the archive that timed out goes on decoding | Decoding has [left those threads](bugs/upkeep/archived-wide-slice.md), and keeps its lock to the end | |
 | `mark_archived` may meet values of over 6 MiB | The records of 100,000 measured projections and 16,384 slices take 3.7 MiB, and their angles under 1 more. With the limit lowered to 100 bytes, an archived scan's records were saved one by one, and all loaded again | |
 | `bslz4` frames with a changed bit in their first 16 bytes give other pixels | None of the 128 bits did, in frames of three sizes. The format has no checksum, so later bits can | |
 | `Fence.commit` repeats an invalid transaction for ever | So it would. Still no way to cause one is known | |

@@ -41,7 +41,7 @@ Two holes were left beside the parsers: a damaged deletion that names another li
 | **Compare the number of keys at one revision** | Chosen. It finds a hidden or revived key, but not one of each |
 | **Record each deletion's prefixes, and see that they were empty at that revision** | Chosen. It finds one of each, through etcd's own interface |
 
-In a joiner, a deletion that etcd is just compacting away was covered only by the count, so [all keys are now compared](bug-flipped-bits-pass-in-etcd.md).
+In a joiner, a deletion that etcd is just compacting away was covered only by the count, so [all keys are now compared](bugs/ledger/flipped-bits-pass-in-etcd.md).
 
 ## What is checked
 

@@ -34,7 +34,7 @@ It then refuses the writer by name, and stops for all once a second machine has 
 ## Witnesses
 
 The proof assumes that run A must be served. But there b and the ledger fail *together*. A store that died earlier can be told apart, since the ledger
-had time to note that. So the ledger [now waits](bug-snapshot-serves-the-past.md) in run A, and keeps these rules.
+had time to note that. So the ledger [now waits](bugs/ledger/snapshot-serves-the-past.md) in run A, and keeps these rules.
 
 1. A node is a *witness* from its first call until a note excuses it. The operator writes that note, or the ledger after five seconds in which it served only others.
 2. When an excused node calls, the ledger notes that it is back. It serves it only once a witness has been given a later stamp.

@@ -22,7 +22,7 @@ alarm itself, is what makes a removed file show within seconds.
 We guessed that the first audit of a finished scan would be cheap beside its creation. With 11,000 in the queue, the
 backlog shrank by 18 a second while the coordinator used 0.7 cores. Choosing a turn walked the whole queue up to three
 times, and writing a manifest asked for a second audit. Now each kind of turn has its queue, and the second audit is one
-summary. The backlog still grew while tiny scans arrived at 90 a second, until [they got turns of their own](bug-audits-fall-behind-tiny-scans.md).
+summary. The backlog still grew while tiny scans arrived at 90 a second, until [they got turns of their own](bugs/upkeep/audits-fall-behind-tiny-scans.md).
 
 ## Lost or unreachable
 

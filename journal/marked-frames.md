@@ -4,7 +4,7 @@
 
 Up to 0.8.0 the pvAccess bridge told live view from a scan by the frames' rhythm, and the Dectris bridge told unmarked flats from
 darks and test exposures by their brightness. Each had been mended many times, and eight expected failures still showed
-wrong frames in a scan. [Twin streams](bug-pva-streams-with-two-readings.md) had proved that no rule of rhythm could end them.
+wrong frames in a scan. [Twin streams](bugs/bridges/pva-streams-with-two-readings.md) had proved that no rule of rhythm could end them.
 Separately, a golden-angle scan got even angles, because tomoscan's `InterlacedMode` was not watched.
 
 ## What the sources show

@@ -2,7 +2,7 @@
 
 ## Senders and frames
 
-A model that had not written [acquisitions](acquisitions.md) or [the wait for receipts](bug-slow-disks-skip-receipts-and-marks.md) checked both.
+A model that had not written [acquisitions](acquisitions.md) or [the wait for receipts](bugs/recovery/slow-disks-skip-receipts-and-marks.md) checked both.
 
 | Found | Cause | Fix |
 |---|---|---|

@@ -51,7 +51,7 @@ It read the changes to existing tests, `checker/` and `docs/promises.md`, and ra
 
 A search of the tests' source found none that can never fail for lack of a check. Those with no assertion rely on a call that raises.
 Tests that assert a wrong outcome were sought in the diffs and by their names. Two such, of leading flats and of an inclusion, no longer do.
-The last of `test_trials.py` still asserts that two old disks keep a deleted scan. It rests on [a proof](bug-deleted-scan-stays-on-two-old-disks.md), which this review did not check.
+The last of `test_trials.py` still asserts that two old disks keep a deleted scan. It rests on [a proof](bugs/upkeep/deleted-scan-stays-on-two-old-disks.md), which this review did not check.
 
 ## Tests that had not been seen to fail
 

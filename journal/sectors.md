@@ -129,4 +129,4 @@ With 100,000 angles of 1,024 columns, the change was also 0.98. The ordinary sca
 
 ## What came next
 
-Sectors became the default once [two breaches of the bound](bug-late-rings-decide-otherwise.md) were mended. [late-scans.md](late-scans.md) has how more scans came to compute while they run, and [engine-cpu.md](engine-cpu.md) what a slice costs now.
+Sectors became the default once [two breaches of the bound](bugs/engine/late-rings-decide-otherwise.md) were mended. [late-scans.md](late-scans.md) has how more scans came to compute while they run, and [engine-cpu.md](engine-cpu.md) what a slice costs now.

@@ -100,7 +100,7 @@ At commit b, the shift with the stores' CPU at 200% collapsed and finished no sc
 ## 0.8.0 against 0.7.0, on six cores
 
 These are **not the shift as documented**, which needs 30 cores. They had `--workers 3`, on six cores of a machine with a load of 85 to 160 on 32, and tests shared those cores at times.
-Each is one run, and the releases took turns. 0.8.0 was febcea5 for the first four rows and 43324b9 for the rest, with [the stores' shorter target](bug-rush-on-slow-disks.md). Every slice was right.
+Each is one run, and the releases took turns. 0.8.0 was febcea5 for the first four rows and 43324b9 for the rest, with [the stores' shorter target](bugs/admission/rush-on-slow-disks.md). Every slice was right.
 
 | Seed | Compute | Late: 0.7.0; 0.8.0 | Refused, of 32 to 35 | Worst tail, s | Acknowledgements, p99, s |
 |---|---|---|---|---|---|

@@ -65,7 +65,7 @@ The aim was fewer of both than in 0.8.0, in `coordinator/`, `store/`, `worker/`,
 | Lines | 26,000 | 36,200 |
 
 Of the 152 more, 63 are in the coordinator, 25 in the worker, 23 in the store, 21 in `net/` and 20 in the ledger.
-`vulture`, and a search for names that are never read, found one dead constant and two loaders that only tests used. Those went. One rule of admission [was tried for deletion](bug-admission-misjudges-starved-stores.md#three-more-causes), and is still needed.
+`vulture`, and a search for names that are never read, found one dead constant and two loaders that only tests used. Those went. One rule of admission [was tried for deletion](bugs/admission/admission-misjudges-starved-stores.md#three-more-causes), and is still needed.
 Writing numbers in place would lower the count and simplify nothing.
 
 Every role gets its stores from `model/membership.py`. Only the configuration's own checks and `local/relay.py` read the file's list as well. An import contract keeps all shells but a term's loader from the catalog.

@@ -15,7 +15,7 @@ A stage's position gives an offset only roughly, and files do not say which moto
 | 1 | 0.86 to 0.88 | 0.24 to 0.86 | 0.9 to 1.0 | 1.2 to 6.8 | 16% |
 | 3 | 0.41 to 0.45 | 0.11 to 0.43 | 1.0 | 1.0 to 1.7 | All |
 
-No one correlation suits even the first two rows. The ratio refuses no right pair, but it cannot refuse a wrong one that differs by less than the noise. Slices are binned to 256 pixels first, so at 2,048 that takes eight times this noise. [Noisy ones were later binned further](bug-stack-trusts-empty-overlaps.md).
+No one correlation suits even the first two rows. The ratio refuses no right pair, but it cannot refuse a wrong one that differs by less than the noise. Slices are binned to 256 pixels first, so at 2,048 that takes eight times this noise. [Noisy ones were later binned further](bugs/clients/stack-trusts-empty-overlaps.md).
 
 Each reading of the heights is tried, and exactly one must match. A rod matches both ways, and is refused until `--offsets` says which.
 

@@ -1,7 +1,7 @@
 # Tests that do not depend on the machine's load
 
 **The problem.** Two of four full runs of the suite had failed by chance, and about 50 tests had been
-[mended one by one](bug-tests-that-fail-by-chance.md). Most had one of two causes. In one process, a stall ran into a timeout or a hedge.
+[mended one by one](bugs/checks/tests-that-fail-by-chance.md). Most had one of two causes. In one process, a stall ran into a timeout or a hedge.
 In a cluster, a probe measured the neighbours' load, and admission then refused an ordinary scan.
 
 ## Virtual time

@@ -63,7 +63,7 @@ Each process of a store has its own gate, so while several take frames, the orde
 ## Order within the window
 
 A store is now [one process](one-process.md), so it has one gate. The case above was still open: eight senders with few connections never fill the window, and each got an eighth.
-Three earlier attempts shrank the window for later scans, and [each collapsed somewhere](bug-rush-on-slow-disks.md), since a smaller window lowered the rate from which it was computed.
+Three earlier attempts shrank the window for later scans, and [each collapsed somewhere](bugs/admission/rush-on-slow-disks.md), since a smaller window lowered the rate from which it was computed.
 
 | Option | Outcome |
 |---|---|
@@ -78,7 +78,7 @@ which covers the cases that undid the earlier attempts. The test of eight scans 
 ## Readers on a strained store
 
 They got a ninth of its time, however little a scan needed. Now they get half of the time in which it lately had no frame or copy under way, and still at least a ninth. A scan that they slow fills more of the time, which takes it back.
-This is close to [the attempt that was left out](bug-readers-starve-on-a-crowded-machine.md#a-second-attempt-left-out), without its threshold, and has its limit:
+This is close to [the attempt that was left out](bugs/admission/readers-starve-on-a-crowded-machine.md#a-second-attempt-left-out), without its threshold, and has its limit:
 a sender with one connection leaves a store idle even when it is late, so readers can take up to half from it. It was tested only on a made-up clock.
 
 The two tests of this contradicted each other. Both had frames that took no time, and one wanted over 18% for readers while the other allowed 12.5%. The second now has frames that keep the store busy, and the same bound.

@@ -19,12 +19,12 @@ A third, which wrote none of the code, checked each against the rules, the tests
 | K12 | The export's memory test had one thread, the read lease's test waits longer, and two files left the sanitized run | The test with every thread is **restored**, with its bound of 16 slices. It peaks at about six. The lease's refusals keep their 50 ms, and only a write that must land waits longer. The two files stay out: nabu cannot load under the sanitizer, and `test_resampling.py` takes seven minutes of CPU there. Run once on a980d6d, it raised no report. 22 of its tests passed, and the property test ran out of its 300 s on crowded cores |
 | K13 | Four promises got weaker after 0.5.0 | The miss for a full link is **gone** from the promises. The exception is K6. The need for spare processors is **still there**, since no limit in seconds holds without them. Readers now give way to scans. That they can still delay one on stores with far less than a core is **still weaker**, and a known issue |
 | K14 | Promises that got weaker before 0.5.0 | The condition on clock rates is **gone**. The 6 s are for disks and stores, which the older promise's check never made short. The ten minutes of grace, the longer wait for a stall under overload, the 503 for a manifest out of reach and the misses on slow stores and disks are **still weaker**. The miss on slow stores has shrunk from any first burst to one in the first seconds after a limit is set. They are the product's behaviour, which no check can undo |
-| K15 | `overload --scarce memory` hardly overloads | **Closed for memory.** That rush is reckoned from a timed batch, which can make it too light. It stays as it was. The new `--scarce sums` has the same cluster, and takes its rush from the workers' caps, so accepting all of it must miss deadlines. Its first run refused 77 of 162 scans, and [found a bug](bug-short-memory-makes-a-rush-late.md). Faults on separate machines are **still a gap**: none were available |
+| K15 | `overload --scarce memory` hardly overloads | **Closed for memory.** That rush is reckoned from a timed batch, which can make it too light. It stays as it was. The new `--scarce sums` has the same cluster, and takes its rush from the workers' caps, so accepting all of it must miss deadlines. Its first run refused 77 of 162 scans, and [found a bug](bugs/admission/short-memory-makes-a-rush-late.md). Faults on separate machines are **still a gap**: none were available |
 | K16 | Tests skip without root or a tool | **Not silent.** pytest runs with `-ra`, so each run ends with every skip and its reason |
 
 ## The overload check's batch of nine
 
-`overload` times a batch of nine scans, and stopped with no verdict if one was refused. The model that [changed admission](bug-admission-misjudges-starved-stores.md) held that to be wrong
+`overload` times a batch of nine scans, and stopped with no verdict if one was refused. The model that [changed admission](bugs/admission/admission-misjudges-starved-stores.md) held that to be wrong
 for `--scarce stores`. Another model, which wrote none of that change, judged it.
 
 **The check was wrong there.** Those stores save a scan in about 5 s, so the nine take 45 s, or 68 s with a third of the stores lost. O6 obliges admission only under 6 s, and O1 forbids
@@ -73,26 +73,26 @@ With `--histories`, two runs of the ledger's soak had 35 storms. They drew 10 fo
 
 ## Promises that 0.8.0 narrows
 
-- O9 was narrowed to scans that keep to their declared rate, and has been [restored](bug-fast-sender-loses-its-place.md).
+- O9 was narrowed to scans that keep to their declared rate, and has been [restored](bugs/clients/fast-sender-loses-its-place.md).
 - D5 and D16: after an upgrade, or in what may be a copy of the cluster, deleted scans stay in the archive until the operator confirms, since a copy of the cluster may need them.
 - The known miss on slow disks is about 3 s, where 0.7.0 gave 2.4 s.
-- A bridge's stop no longer ends after `--drain-s` during a fast Dectris series. That is [the cost of losing no image](bug-dectris-stop-on-a-busy-link.md). A second signal still ends it.
+- A bridge's stop no longer ends after `--drain-s` during a fast Dectris series. That is [the cost of losing no image](bugs/bridges/dectris-stop-on-a-busy-link.md). A second signal still ends it.
 - `expected_tail_s` and `time_left_s` are still "on the long side", but the manual adds that only the deadline is a bound. None was stated before, so this narrows only a generous reading.
 
 A later comparison of all the manual with that of 0.7.0 found these too. Each is the cost of a fix, and its entry has the reason.
 
 | Promise | Now |
 |---|---|
-| N9, H1 | A scan also fails if it [kills its workers](bug-rows-that-kill-workers.md), [needs a lost frame](bug-admission-ignores-the-archive.md) or [an engine that is gone](bug-half-published-scan-never-ends-after-an-upgrade.md). One that [cannot be loaded](bug-found-centre-off-detector.md) gets 500 |
-| L2, L6, L8 | With two voters, [one old disk](bug-trial-ledger-disk-wins.md) can make the ledger wait. [A foreign ledger](bug-one-stale-ledger-disk-wins.md) raises its alarm only at a second machine's call, and most members need their right disks back |
-| U6, U17 | After [a move to another mount point or host name](bug-snapshot-erases-archive.md), the archive's identity file must be emptied. A ledger member [changes its address](bug-moved-ledger-crashes-the-others.md) only in a full stop |
-| S11, S14 | A worker with [little memory](bug-overview-kills-workers.md) makes no preview, and a sketch [borrows only what is read in time](bug-hung-archive-stops-previews.md) |
-| R10, R17 | [A sweep of the tilt](bug-rerun-of-rerun-wrong-settings.md) of a half acquisition can have wider slices than a re-run. [Some turns](bug-turn-joins-time-steps.md) are refused |
-| E21 | [Stripes on a moving wall](bug-ring-removal-splits-a-tube.md), or [faint ones near the axis](bug-ring-strength-changes-grains.md), may stay |
-| I13 | [A table of two counting columns](bug-angles-with-two-readings.md) is refused |
-| K14 | [Live view at a scan's edges](bug-pva-frames-dropped-as-live-view.md) is set aside, and not dropped |
-| N15, H6 | Lists [cut long warnings](bug-long-notes-stop-repair.md), and a packed read gives [40 blobs](bug-packed-link-too-long.md) for 64 |
-| G14, O13 | A greedy group's [slow transfers can be dropped](bug-one-group-uses-up-a-node.md). Only [failed fetches](bug-waiting-scan-called-blocked.md) send a scan to the back |
+| N9, H1 | A scan also fails if it [kills its workers](bugs/admission/rows-that-kill-workers.md), [needs a lost frame](bugs/upkeep/admission-ignores-the-archive.md) or [an engine that is gone](bugs/engine/half-published-scan-never-ends-after-an-upgrade.md). One that [cannot be loaded](bugs/engine/found-centre-off-detector.md) gets 500 |
+| L2, L6, L8 | With two voters, [one old disk](bugs/recovery/trial-ledger-disk-wins.md) can make the ledger wait. [A foreign ledger](bugs/ledger/one-stale-ledger-disk-wins.md) raises its alarm only at a second machine's call, and most members need their right disks back |
+| U6, U17 | After [a move to another mount point or host name](bugs/upkeep/snapshot-erases-archive.md), the archive's identity file must be emptied. A ledger member [changes its address](bugs/ledger/moved-ledger-crashes-the-others.md) only in a full stop |
+| S11, S14 | A worker with [little memory](bugs/clients/overview-kills-workers.md) makes no preview, and a sketch [borrows only what is read in time](bugs/upkeep/hung-archive-stops-previews.md) |
+| R10, R17 | [A sweep of the tilt](bugs/series/rerun-of-rerun-wrong-settings.md) of a half acquisition can have wider slices than a re-run. [Some turns](bugs/upkeep/turn-joins-time-steps.md) are refused |
+| E21 | [Stripes on a moving wall](bugs/engine/ring-removal-splits-a-tube.md), or [faint ones near the axis](bugs/engine/ring-strength-changes-grains.md), may stay |
+| I13 | [A table of two counting columns](bugs/files/angles-with-two-readings.md) is refused |
+| K14 | [Live view at a scan's edges](bugs/bridges/pva-frames-dropped-as-live-view.md) is set aside, and not dropped |
+| N15, H6 | Lists [cut long warnings](bugs/upkeep/long-notes-stop-repair.md), and a packed read gives [40 blobs](bugs/clients/packed-link-too-long.md) for 64 |
+| G14, O13 | A greedy group's [slow transfers can be dropped](bugs/clients/one-group-uses-up-a-node.md). Only [failed fetches](bugs/admission/waiting-scan-called-blocked.md) send a scan to the back |
 
 ## Where the documents disagreed
 
@@ -114,11 +114,11 @@ A model that did not write them checked the exceptions that this added to `docs/
 | The share of the 200 scans holds only beside another group | No. O11 gives an only group the whole cluster, and the rule `fair_shares` of 0.7.0 had the same condition |
 | A group that holds nothing can be refused a long scan | No. With no time to spare, that scan would either miss its deadline (O2) or keep another group out (O8) |
 | Work that fits must also fit its deadline, the space and its share | No. Accepting it would break O2, F1 or O10 |
-| A worker that cannot compute stops | **Yes**, since it could wait instead. The exception is gone, and the exit is [an open bug](bug-worker-exits-by-itself.md) |
+| A worker that cannot compute stops | **Yes**, since it could wait instead. The exception is gone, and the exit is [an open bug](bugs/admission/worker-exits-by-itself.md) |
 | The checker allows for noise over a day | It is no exception. The promise stands, and its miss is an open bug |
 
 Of the page's other changes since 0.7.0, only the confirmation before erasing in an archive is weaker. Without it a copy of a cluster could erase its original's scans, which D18 forbids.
-The known misses are open bugs, and narrow no promise. Elsewhere, `tail_s` now [runs until the takeover](bug-deadline-reported-kept.md) if the leader dies at a scan's last write.
+The known misses are open bugs, and narrow no promise. Elsewhere, `tail_s` now [runs until the takeover](bugs/admission/deadline-reported-kept.md) if the leader dies at a scan's last write.
 That can be longer than N12 says, where it used to be shorter.
 
 ## Expected failures that were removed or swapped
@@ -131,7 +131,7 @@ Thirteen were run again as they had been, on the fixed code. Six pass. These do 
 | The drain of a store that is down; a manifest at completion | They looked too early, or at the core alone. Their replacements pass on real clusters |
 | A paused helper | The lock that it held is gone. Its replacement pauses a process at 200 moments |
 | A late write-back | It gave one frame, and the fix needs later ones. Its replacements add them |
-| A first scan after a reset of the ids; a single closing flat | **The behaviour is unchanged.** Each has [a twin](bug-pva-streams-with-two-readings.md) with the same input, for which what the test demanded is a wrong slice. Setting such frames aside is what the manual promises, so they stay removed |
+| A first scan after a reset of the ids; a single closing flat | **The behaviour is unchanged.** Each has [a twin](bugs/bridges/pva-streams-with-two-readings.md) with the same input, for which what the test demanded is a wrong slice. Setting such frames aside is what the manual promises, so they stay removed |
 
 ## Tests that were changed because they failed by chance
 
@@ -175,8 +175,8 @@ All of these pass again in their strict form, so none hid a bug.
 | Change | Verdict |
 |---|---|
 | `fitting_work_accepted` had the limit of 6 s where the ledger is short | That was narrower than the 30 s of 0.8.0, and has been taken back. No run of the checker makes the ledger short, so that case is not checked from outside |
-| `tail_s` may be null, or up to 1 s short if a store dies before it reports | It was narrower, and [has been restored](bug-tail-across-clocks.md) but for two cases that nothing can time |
-| The first re-run from a slow archive has no deadline | That only restated the bug. [The archive is now probed first](bug-admission-ignores-the-archive.md#the-probe), and the alarm is back |
+| `tail_s` may be null, or up to 1 s short if a store dies before it reports | It was narrower, and [has been restored](bugs/admission/tail-across-clocks.md) but for two cases that nothing can time |
+| The first re-run from a slow archive has no deadline | That only restated the bug. [The archive is now probed first](bugs/upkeep/admission-ignores-the-archive.md#the-probe), and the alarm is back |
 
 ### As strict as before
 
@@ -244,7 +244,7 @@ These are **still weaker**.
 | The sanitized run leaves out seven more files and a few single tests, and gives each test 900 s | It now covers all five native modules, and five more files. That the tests which left reach no other native code is their author's finding, and was not checked. They still run without the sanitizers |
 | A small re-run passes one from the archive | The old workload now asserts the opposite order, since small scans pass on purpose. A second case of equal sizes asserts the old order |
 | Dectris flats that are taken again replace the first only with `--retakes` | A narrower promise, with its upgrade step. Without the flag they are set aside, since [a still gives the same messages](marked-frames.md). The two tests assert what they did |
-| A running series' older segments wait ten minutes for repair, and a fast series can be accepted and run late | 0.8.0 had no series. Both fall short of the promises for a running scan, and the page of promises now names them as known issues. *Later:* [the first is fixed](bug-older-segments-wait-for-repair.md) |
+| A running series' older segments wait ten minutes for repair, and a fast series can be accepted and run late | 0.8.0 had no series. Both fall short of the promises for a running scan, and the page of promises now names them as known issues. *Later:* [the first is fixed](bugs/series/older-segments-wait-for-repair.md) |
 
 *Later:* the two scenarios allow no backup again, since [the judge's fault](one-judge.md#needless-backups) is mended. The other two of the scheduler stay. With 1 MB the other worker borrows the earlier scan's memory and does return a slice,
 so shunning the choked one is right. And a stuck worker that kept its rows would only take the link from its backup.
@@ -302,11 +302,11 @@ These are **as strict as before, or stricter**.
 | The sanitizers left out slow tests | They run there with `SLICEFARM_LONG=1`, but not in CI |
 | A stuck worker need not keep its rows | **Replaced.** The old assertion holds until its backup has caught up, which a second test demands |
 | The choked worker got another workload | **Replaced.** With the old workload it keeps all its rows, is shunned only when the other worker takes one of them, and both tails are bounded |
-| Readers had to take under an eighth of a strained store beside frames that take no time | **Replaced** by a bound on what they cost a real sender. [The old bound did not protect that sender](bug-readers-hold-up-a-lone-connection.md) |
+| Readers had to take under an eighth of a strained store beside frames that take no time | **Replaced** by a bound on what they cost a real sender. [The old bound did not protect that sender](bugs/clients/readers-hold-up-a-lone-connection.md) |
 | Wrappers added the steps of 0.9.0 to older scripts (A75) | **Deleted**, since the scripts take those steps themselves. Each of the archive's fails unless its archive is begun. The bridges' scans are still counted |
 | CI skipped upgrades and the change of secret under etcd, and ran no series, lost rack, join or mixed versions (A76) | **Restored.** It runs them all, and the loss of two disks. Damaged bytes in a series, and the long runs of open bugs, are still left to campaigns |
 | Faults in `tests/system` met only stated capacities (A77) | **Restored** for `test_faults.py`, which runs with both. The others keep stated ones, so that a busy machine refuses none of their scans |
 | Virtual time hid a step that blocks the loop (A77) | **Replaced.** A step that takes over 0.5 s of the processor's time now moves the clock by as much. A blocking read of a slow disk still does not |
 | The outside record paused its load while a lost rack was mended (A82) | **Replaced.** That client was not kept. The checker's `lost_rack` now demands `ready` within the same two minutes, while scans keep coming |
 | The test that restarts all stores sends a frame after each (A83) | **Restored**, with the old timing and the stricter assertion. Its cluster stalls no scan for ten minutes |
-| The checker was given more cores without proof (A84) | [The proof](bug-timeouts-after-a-loss-of-power.md) has been given |
+| The checker was given more cores without proof (A84) | [The proof](bugs/checks/timeouts-after-a-loss-of-power.md) has been given |

@@ -69,7 +69,7 @@ Sending the darks twice, plain and marked, would keep their counts at bad pixels
 
 | Guess | Harm | Now |
 |---|---|---|
-| Whose flats are these, by the words and numbers in names, and by their levels (183 lines) | [It took another scan's flats](bug-neighbours-flats-taken-again.md), [refused shared ones](bug-shared-flats-refused-beside-three-scans.md) and [stopped a resume](bug-resume-depended-on-a-neighbour.md). 22 of 400 pairs of sets still passed as one | A folder with several scans needs `--flats`, `--darks` and `--angles` |
+| Whose flats are these, by the words and numbers in names, and by their levels (183 lines) | [It took another scan's flats](bugs/engine/neighbours-flats-taken-again.md), [refused shared ones](bugs/admission/shared-flats-refused-beside-three-scans.md) and [stopped a resume](bugs/files/resume-depended-on-a-neighbour.md). 22 of 400 pairs of sets still passed as one | A folder with several scans needs `--flats`, `--darks` and `--angles` |
 | Whether a first angle of 0 was written, by how far the sample moves in the first frames | It needed ten frames and a visible pattern, and otherwise believed an angle that was three steps off | A first step over 1.5 times the longest other one needs `--trust-angles`, unless ids explain it |
 | Whether a list that says degrees is in radians, if it spans over 6.6 | It could refuse what the file plainly states | It is believed. The check of the frames still refuses angles that they contradict |
 

@@ -6,7 +6,7 @@ An operator copies a stopped cluster for a trial, and deletes a scan there. If o
 serve it, and the real stores erased the scan with no alarm. A model testing from outside showed it for SQLite
 (`trial_sqlite_ledger_erases_scans`) and for one etcd disk of three (`trial_etcd_disk_wins_after_cut_short_join`).
 
-This was the third round of such bugs ([first](bug-one-stale-ledger-disk-wins.md), [second](bug-trial-ledger-disk-wins.md)). They share a cause.
+This was the third round of such bugs ([first](bugs/ledger/one-stale-ledger-disk-wins.md), [second](bugs/recovery/trial-ledger-disk-wins.md)). They share a cause.
 A trial's ledger *contains* the real one, so no test of containment can refuse it. Each earlier fix looked for a sign of a trial, such as another
 path, and served the ledger if it found none. The fix turns that round: whatever the ledger did without a node needs evidence that it
 happened in that node's cluster.
@@ -48,7 +48,7 @@ One physical disk often holds more than the ledger, and the nodes on it are serv
 **The right ledger still serves.** The nodes of the last changed generation have its token, by rule 1, even after a power cut. They are admitted at once, and their notes let in all who were away.
 One node on an old disk gets in by rule 5, within the 2 s in which each store calls. A generation that changed no scan needs nobody to remember it.
 
-**What no rule can tell.** Each of these leaves the same bytes on every disk as a case that must be served. *Later:* all but the first are served, but [erase nothing](bug-trial-deletions-erase-real-scans.md).
+**What no rule can tell.** Each of these leaves the same bytes on every disk as a case that must be served. *Later:* all but the first are served, but [erase nothing](bugs/recovery/trial-deletions-erase-real-scans.md).
 
 | Case | Its twin |
 |---|---|

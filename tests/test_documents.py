@@ -6,10 +6,11 @@ from pathlib import Path
 import pytest
 import typer
 
+from journal.bugs import index as bugs
 from slicefarm.cli import app
 
 ROOT = Path(__file__).resolve().parents[1]
-PAGES = sorted(page for folder in ("", "docs", "journal", "experiments") for page in (ROOT / folder).glob("*.md"))
+PAGES = sorted(page for folder in ("", "docs/", "journal/**/", "experiments/") for page in ROOT.glob(f"{folder}*.md"))
 MANUAL = [ROOT / "README.md", ROOT / "CONTRIBUTING.md", *sorted((ROOT / "docs").glob("*.md"))]
 CODE = ("src", "tests", "benchmarks", "checker", "experiments")
 
@@ -41,8 +42,12 @@ def test_every_link_has_its_file_and_heading():
 @pytest.mark.parametrize(("index", "folder"), [("README.md", "docs"), ("journal/README.md", "journal")])
 def test_an_index_lists_every_page(index, folder):
     listed = {target for target, _ in links(ROOT / index)}
-    bugs = set(ROOT.glob("journal/bug-*.md"))  # The index explains them in one sentence.
-    assert set((ROOT / folder).glob("*.md")) - bugs - listed - {ROOT / index} == set()
+    assert set((ROOT / folder).glob("*.md")) - listed - {ROOT / index} == set()
+
+
+def test_the_index_of_bugs_is_current_and_lists_every_entry():
+    assert bugs.INDEX.read_text() == bugs.index(), "Run: python -m journal.bugs.index"
+    assert set(bugs.INDEX.parent.glob("*/*.md")) <= {target for target, _ in links(bugs.INDEX)}
 
 
 def test_the_manual_names_only_files_that_exist():

@@ -4,7 +4,7 @@ The ledger of a trial on copied disks has the real history, and then deletions o
 stays in, no real disk took part when those were made. So each store's disk, and the archive, notes from when on it
 took part in each of the ledger's generations, and lets go of a scan only for a deletion that falls in such a time.
 
-See journal/bug-trial-deletions-erase-real-scans.md.
+See journal/bugs/recovery/trial-deletions-erase-real-scans.md.
 """
 
 from collections.abc import Mapping

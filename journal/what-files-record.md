@@ -33,7 +33,7 @@ A new field in the recipe would wait for a cluster version, and would need every
 
 | Record | Weighed | Chosen |
 |---|---|---|
-| Mask | Marking the projections loses their counts for good. A mark in the flats counts as a gap only over at most a quarter of a row, and `--flat-value` has no flats | The darks get the type's maximum, so the pixel has no beam. That held with binning, a tilt, rings, float32 and no darks. The darks' counts at those pixels are not kept |
+| Mask | Marking the projections loses their counts for good. A mark in the flats counts as a gap only over at most a quarter of a row, and `--flat-value` has no flats | The darks get the type's maximum, so the pixel has no beam. That held with binning, a tilt, rings, float32 and no darks. Unmarked copies follow as skipped darks, so no count is lost. A setting with the pixels would be plainer, but a mask may have millions, and settings go to every worker |
 | Darks of another exposure | Leaving them out would renumber the darks, and break `--skip-darks` in scripts | They are sent, and listed in `skip_darks`. The flats move to the projections' dark level, as with `--darks-of-flats` |
 | Flats of another exposure | Scaling them up overflows the type, since that is why they were shorter | Not scaled, and named. With a factor of 4 the error is 0.026 |
 | Offset and factor | Applying them makes every frame float32 | They cancel in a transmission. Without darks, the offset is the dark |

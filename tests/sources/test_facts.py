@@ -307,12 +307,19 @@ def test_exposures_in_tiff_tags_count_too(tmp_path):
 @pytest.mark.parametrize("dtype", ["u2", "f4"])
 def test_bad_pixels_are_marked_in_the_darks_alone_and_stay_so_in_an_export(h5, name, dtype):
     read = Read(nxtomo(h5, data=STACK.astype(dtype), y_flipped=True, **{name: MASK}))
-    marked = np.where(BAD, 65535 if dtype == "u2" else np.nan, DARKS)[:, ::-1]
+    marked = np.concatenate([np.where(BAD, 65535 if dtype == "u2" else np.nan, DARKS), DARKS])[:, ::-1]
     np.testing.assert_array_equal(read.darks, marked)
     assert np.array_equal(read.projections, PROJECTIONS[:, ::-1]) and np.array_equal(read.flats, FLATS[:, ::-1])
     with open_scan(h5, Choices()) as scan:
         write_dxchange(scan, export := h5.with_name("export.h5"))
     np.testing.assert_array_equal(Read(export).darks, marked)
+    assert read.settings.skip_darks == Read(export).settings.skip_darks == (2, 3)
+
+
+def test_a_mask_loses_none_of_the_darks_counts_whichever_are_skipped(h5):
+    read = Read(nxtomo(h5, pixel_mask=MASK), skip_darks=(1,))
+    np.testing.assert_array_equal(read.darks[2:], DARKS)
+    assert read.settings.skip_darks == (1, 2, 3)
 
 
 @pytest.mark.parametrize("offset", [0, 100])
@@ -320,7 +327,7 @@ def test_darks_that_were_never_written_stay_zeros_but_a_photon_counters_are_mark
     frames = np.concatenate([np.full((3, 5, 7), offset, "u2"), STACK[2:]])
     frames[0, 0, 0], frames[2] = 1, 0
     read = Read(nxtomo(h5, data=frames, image_key=np.r_[2, KEYS], angles=(ANGLES, "deg"), pixel_mask=MASK))
-    assert (read.darks[:, BAD] == 65535).all(axis=1).tolist() == [True, True, not offset]
+    assert (read.darks[:, BAD] == 65535).all(axis=1).tolist() == [True, True, not offset, False, False, False]
 
 
 def test_ranges_of_frames_count_in_the_whole_stack_although_a_key_is_beside_it(h5):

@@ -119,7 +119,7 @@ def assemble(
     if unsuited := _pair_darks(frames, corrections, viewed(darks_of_flats), contents.notes):
         recipe["skip_darks"] = tuple(sorted({*unsuited, *recipe.get("skip_darks", ())}))
     dtype = pixel_type(frames, contents.notes)
-    frames["darks"] = corrections.masked(frames["darks"], dtype)
+    frames["darks"], unmarked = corrections.masked(frames["darks"], dtype)
 
     own_notes = own.notes if choices.center is None else without_center_doubts(own.notes)
     settings = ScanSettings(
@@ -135,6 +135,10 @@ def assemble(
         pixel_size_um=pixel_size_um,
     )
     reading = choose(readings, lambda candidates: supported(candidates, settings, frames, bool(readings[0].doubt)))
+    if unmarked:
+        frames["darks"] += unmarked
+        recipe["skip_darks"] = (*recipe.get("skip_darks", ()), *range(settings.darks, len(frames["darks"])))
+        settings = replace(settings, darks=len(frames["darks"]))
     lost = np.setdiff1d(np.arange(reading.planned), reading.places)
     notes = [*own_notes, *contents.notes, *reading.notes]
     if lost.size:

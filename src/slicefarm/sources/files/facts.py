@@ -14,7 +14,8 @@ import numpy as np
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.flips import FLIPPED_BACK, SIDES
-from slicefarm.model.scan import FrameKind
+from slicefarm.model.scan import MAX_REFERENCE_FRAMES, FrameKind
+from slicefarm.model.selection import runs
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import Contents, Facts, Flips, Frame, FrameIds, Frames
 from slicefarm.sources.files.places import places_of, planned_by
@@ -195,16 +196,23 @@ class Corrections:
     def has_a_mask(self) -> bool:
         return bool(self._masks)
 
-    def masked(self, darks: Sequence[Frame], dtype: str) -> list[Frame]:
-        """A pixel whose darks measured nothing has no beam, so the engine fills it in every projection."""
+    def masked(self, darks: Sequence[Frame], dtype: str) -> tuple[list[Frame], list[Frame]]:
+        """A pixel whose darks measured nothing has no beam, so the engine fills it in every projection.
+
+        Also gives the darks with their own counts. The scan keeps those after the others, and skips them.
+        """
         if not self._masks:
-            return list(darks)
+            return list(darks), []
         bad = np.logical_or.reduce([flips.of(mask) for mask, flips in self._masks.values()])
+        unmarked = list(darks[: min(len(self._facts["darks"]), MAX_REFERENCE_FRAMES - len(darks))])
         fate = (
             "They are marked so in the darks, and filled." if darks else "That is not used with another scan's darks."
         )
+        if unmarked:
+            copies = runs(range(len(darks), len(darks) + len(unmarked)))
+            fate += f" Darks {copies} are unmarked copies, so any other list of darks to skip should have them too."
         self._notes.append(f"The detector's pixel_mask has {bad.sum()} bad pixels. {fate}")
-        return marked(darks, bad, dtype)
+        return marked(darks, bad, dtype), unmarked
 
 
 def _are_close(one_s: float, other_s: float) -> bool:

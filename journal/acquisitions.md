@@ -47,8 +47,8 @@ A sender that kept URLs from before the restore can still bind it first, at a st
 
 ## Commands
 
-`submit`, `watch` and `simulate` use the digest of the first projection that is not blank, since blanks, flats and darks are often shared. A finished file adds its last frames: see [the outside checks](outside-checks-0.11.md). `submit` still compares every saved frame, because a file may have been mended since.
-If those include such a projection, it carries on under whatever name the scan has. It no longer waits for another sender to fall silent.
+`submit`, `watch` and `simulate` use the digest of the first projection that is not blank, since blanks, flats and darks are often shared. A finished file adds [a digest of all its frames](bugs/clients/files-that-differ-in-the-middle.md), and no other sender takes that name. `submit` still compares every saved frame, because a follower or another program may have begun the scan.
+If those include such a projection, it carries on under that sender's name. It no longer waits for another sender to fall silent.
 
 Bridges use a digest of what the detector calls the series: its unique id, or the first projection's id and time. A spool from before has none, so its scan takes the name that the cluster gave it.
 

@@ -9,7 +9,7 @@ A model that had not written [acquisitions](acquisitions.md) or [the wait for re
 | Two files that begin alike both got frames into one scan, and both were refused. `test_of_two_files_that_start_together_one_gets_the_whole_scan` failed in 4 of 40 runs | They had one name. Before, the second had waited for the first to fall silent | A finished file's name also covers its last frame of each kind. It takes over the name of a file that ends otherwise only once the scan has stalled. None of 40 runs failed |
 | All files with a blank first projection were one acquisition. A blank also let a file take over any program's scan, and hid a retake from `--follow` until its end | A blank was taken as evidence | The first projection that is not blank counts |
 
-A digest of the whole file would tell any two apart, but would read each file twice before its first frame goes. So files that differ only in the middle still share a name. They can spoil a scan that both are sent to at once, but cannot complete it.
+A digest of the whole file would tell any two apart, but would read each file twice before its first frame goes. So files that differed only in the middle still shared a name, [until that price was paid](bugs/clients/files-that-differ-in-the-middle.md).
 The first fix also kept a follower from a scan that a plain `submit` had begun, until that stalled. Only two finished files can be told apart by their ends.
 
 ### What held

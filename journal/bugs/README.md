@@ -172,6 +172,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [export-refuses-numpy-numbers](clients/export-refuses-numpy-numbers.md): An export failed for NumPy's numbers
 - [export-vouches-for-unread-pixels](clients/export-vouches-for-unread-pixels.md): An export vouched for pixels that might not be on the disk
 - [fast-sender-loses-its-place](clients/fast-sender-loses-its-place.md): A scan that was still sending could lose its place
+- [files-that-differ-in-the-middle](clients/files-that-differ-in-the-middle.md): Two files that differed only in their middle frames were one acquisition
 - [final-answers-for-passing-faults](clients/final-answers-for-passing-faults.md): A repeat got 410, and a passing fault a final 409
 - [first-fixes-to-files-and-exports](clients/first-fixes-to-files-and-exports.md): The first fixes to files and exports broke other cases
 - [hdf5-export-swallows-write-error](clients/hdf5-export-swallows-write-error.md): An HDF5 export lost a write error, or crashed on it

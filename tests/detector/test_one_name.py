@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from slicefarm import AsyncClient, Problem
 from slicefarm.client.reuse import Reuse
 from slicefarm.detector import submission
+from slicefarm.detector.following import Follower
 from slicefarm.detector.joining import acquisition_of, take_over
 from slicefarm.detector.schedule import Share, frames_of, schedule
 from slicefarm.detector.simulation import open_and_stream
@@ -23,6 +24,7 @@ from slicefarm.model.scan import MAX_DEADLINE_S
 from slicefarm.sources.dxchange import write_dxchange
 from slicefarm.sources.files import Choices, open_scan
 from slicefarm.sources.files.assembly import ZEROS_LAST
+from slicefarm.sources.files.growing import GrowingScan
 from slicefarm.sources.source import read_frame
 from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
 from tests.system.commands import refusal, succeeds
@@ -32,6 +34,7 @@ from tests.waiting import eventually
 SETTINGS = synthetic_settings(rows=2, columns=16, angles=150, flats=3, darks=2, fps=1e5, deadline_s=MAX_DEADLINE_S)
 FRAMES = frames_of(SETTINGS)
 REFERENCES, PROJECTIONS = FRAMES[:5], FRAMES[5:]
+MIDDLE = PROJECTIONS[71:73]
 
 
 class File(SyntheticScan):
@@ -245,7 +248,7 @@ async def begin(client, scan, file, frames):
         await client.put_frame(scan, *frame, read_frame(file, *frame))
 
 
-@pytest.mark.parametrize("differing", [PROJECTIONS[40:], REFERENCES[4:], REFERENCES[1:2]])
+@pytest.mark.parametrize("differing", [PROJECTIONS[40:], REFERENCES[4:], REFERENCES[1:2], MIDDLE, REFERENCES[3:4]])
 async def test_a_file_that_only_begins_like_one_that_is_being_sent_adds_nothing(client, scan, differing):
     await begin(client, scan, File(), saved := PROJECTIONS[:9])
     with pytest.raises(Problem, match="holds the acquisition"):
@@ -255,25 +258,47 @@ async def test_a_file_that_only_begins_like_one_that_is_being_sent_adds_nothing(
     assert await held(client, scan) == File().pixels()
 
 
-async def test_a_follower_carries_on_at_once_what_was_begun_as_a_finished_file(client, scan):
+async def test_a_follower_cannot_take_the_name_of_a_finished_file(client, scan):
     await begin(client, scan, File(), saved := PROJECTIONS[:9])
     await client.open(scan, SETTINGS, FIRST)
     await take_over(client, scan, SETTINGS, FIRST, saved)
-    await client.put_frame(scan, *PROJECTIONS[9], read_frame(File(), *PROJECTIONS[9]))
-    assert await held(client, scan) == File().pixels(PROJECTIONS[:10])
+    with pytest.raises(Problem, match="holds the acquisition"):
+        await client.put_frame(scan, *MIDDLE[0], read_frame(File(MIDDLE), *MIDDLE[0]))
 
 
-async def test_a_file_whose_end_was_mended_finishes_its_stalled_scan(start_farm, scan):
+async def test_a_follower_finishes_what_was_begun_as_a_finished_file(client, scan, tmp_path):
+    for name, differing in ("same", []), ("other", MIDDLE):
+        write_dxchange(File(differing), tmp_path / f"{name}.h5")
+    with open_scan(tmp_path / "same.h5", Choices()) as source:
+        await begin(client, scan, source, saved := PROJECTIONS[:9])
+
+    async def follow(name):
+        follower = Follower(client, scan, GrowingScan(path := tmp_path / name, Choices(), {}), Reuse(), quiet_s=1)
+        with open_scan(path, Choices()) as planned:
+            follower._plan = lambda: asyncio.sleep(0, planned)
+            await follower.run()
+
+    with pytest.raises(Problem, match="holds the acquisition"):
+        await follow("other.h5")
+    assert list(await held(client, scan)) == saved
+    await follow("same.h5")
+    assert (await client.wait(scan)).state == "complete"
+
+
+@pytest.mark.parametrize("differing", [MIDDLE, PROJECTIONS[-1:]])
+async def test_a_stalled_scan_stays_its_own_files(start_farm, scan, differing):
     farm = await asyncio.to_thread(start_farm, workers=1, stall_after_s=2)
     async with AsyncClient.from_file(farm.file) as client:
         await begin(client, scan, File(), PROJECTIONS[:9])
         stalled = {"state": "stalled", "saved_frames": 9}.items()
         await asyncio.to_thread(eventually, lambda: farm.get(scan_path(scan)).json().items() >= stalled)
-        await send_file(client, scan, mended := File(PROJECTIONS[-1:]))
-        assert await held(client, scan) == mended.pixels()
+        with pytest.raises(Problem, match="holds the acquisition"):
+            await send_file(client, scan, File(differing))
+        await send_file(client, scan, File())
+        assert await held(client, scan) == File().pixels()
 
 
-@pytest.mark.parametrize("differing", [PROJECTIONS, PROJECTIONS[40:], REFERENCES[3:]])
+@pytest.mark.parametrize("differing", [PROJECTIONS, PROJECTIONS[40:], REFERENCES[3:], MIDDLE])
 async def test_of_two_files_that_start_together_one_gets_the_whole_scan(client, cluster_file, scan, differing):
     [winner] = await race(cluster_file, scan, [File(), File(differing)])
     assert await held(client, scan) == winner.pixels()

@@ -11,6 +11,7 @@ import pytest
 
 from slicefarm.client.reuse import Reuse
 from slicefarm.detector import following
+from slicefarm.model.errors import unknown_scan
 from tests.detector.test_one_name import FRAMES, SETTINGS
 
 SECOND = 0.04
@@ -30,6 +31,9 @@ class Writer:
 class Cluster:
     def __init__(self):
         self.saved_s = {}
+
+    async def status(self, scan):
+        raise unknown_scan(scan)
 
     async def open(self, scan, settings, acquisition):
         return True

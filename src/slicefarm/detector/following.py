@@ -27,6 +27,7 @@ from slicefarm.detector.joining import (
     acquisition_in,
     acquisition_of,
     declarations,
+    is_of_finished_file,
     saved_frames,
     take_over,
     with_recipe_of,
@@ -163,15 +164,18 @@ class Follower:
         """Returns once every frame is saved."""
         with self._reader:
             self._found_first = await self._in_thread(self._list_files)
-            if planned := await self._plan():
+            if (planned := await self._plan()) and not await self._was_begun_finished():
                 return await self._follow(planned)
+            still = _Stillness()
+            while planned and not await self._has_rested(still):
+                await asyncio.sleep(_LOOK_S)
         with Guard(self._path, self._growing.choices) as guard:
             return await self.send_finished(guard)
 
     async def send_finished(self, guard: Guard, on_new: Callable[[], Awaitable[object]] | None = None) -> ScanSettings:
         """It carries on with a scan that was begun while the file was being written."""
         await self.vet(source := guard.source)
-        self._acquisition = own = await asyncio.to_thread(acquisition_in, guard.read, source.settings)
+        self._acquisition = own = await asyncio.to_thread(acquisition_in, guard.read, source.settings, source.readers)
         settings, is_new = await self._open(replace(source.settings, deadline_s=MAX_DEADLINE_S), source.jitters)
         if is_new and on_new:
             await on_new()
@@ -199,6 +203,15 @@ class Follower:
             elif lasting(why := seen.lack or self._growing.trouble or _NO_END, at_s) > _TOLD_AFTER_S and why != told:
                 log.warning("Waiting for %s. %s", self._path, told := why)
             await asyncio.sleep(_POLL_S if seen.plan or seen.lack else _LOOK_S)
+
+    async def _was_begun_finished(self) -> bool:
+        """Then only all of the frames show whether these files are the same."""
+        try:
+            return is_of_finished_file((await self._client.status(self._scan)).acquisition)
+        except Problem as problem:
+            if problem.code != "unknown_scan":
+                raise
+            return False
 
     async def _has_rested(self, still: _Stillness, pause_s: float = 0) -> bool:
         at_s, rest_s = time.monotonic(), await self._in_thread(functools.partial(self._growing.rest_s, self._quiet_s))

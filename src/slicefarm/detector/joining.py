@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import re
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Literal
 
@@ -19,9 +20,9 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.processing import SETTINGS, given
 from slicefarm.model.recipe import Recipe, lent_note
 from slicefarm.model.records import digest_of
-from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
+from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.comparison import digest_of_pixels
+from slicefarm.sources.files.comparison import digest_of_pixels, digests_of
 from slicefarm.sources.files.plans import NO_MATTER, unlike
 from slicefarm.sources.source import Pixels
 
@@ -68,12 +69,20 @@ def acquisition_of(first_projection: Pixels) -> str:
     return digest_of_pixels(first_projection)
 
 
-def acquisition_in(read: FrameReader, settings: ScanSettings) -> str:
-    """A finished file's name begins as a follower's does. It goes on, since a retake may have left old first frames."""
+def acquisition_in(read: FrameReader, settings: ScanSettings, readers: int) -> str:
+    """A finished file's name begins as a follower's does, and goes on with a digest of every frame.
+
+    No sample would do, since a retake may leave any of the old frames in place. See journal/acquisitions.md.
+    """
     lit = (pixels for index in range(settings.angles) if (pixels := read("projections", index)).any())
     first = next(itertools.chain(lit, [np.zeros(0)]))
-    lasts = (digest_of_pixels(read(kind, settings.count(kind) - 1)) for kind in FRAME_KINDS if settings.count(kind))
-    return f"{acquisition_of(first)}-{digest_of(''.join(lasts).encode())}"
+    # Backwards, so that the frames which are sent first are still in the system's cache.
+    digests = digests_of(read, frames_of(settings)[::-1], settings, readers)
+    return f"{acquisition_of(first)}-{digest_of(''.join(digests).encode())}"
+
+
+def is_of_finished_file(acquisition: str | None) -> bool:
+    return bool(re.fullmatch("[0-9a-f]{32}-[0-9a-f]{32}", acquisition or ""))
 
 
 async def take_over(
@@ -83,13 +92,13 @@ async def take_over(
 
     The stores have found the `compared` frames, which are all that the scan has, to be this sender's own.
     Only a projection that is not blank shows that they are of one taking.
+    A finished file's name is never taken, since it says what the missing frames are, and that file may yet send them.
     """
     status = await client.status(scan)
-    if (bound := status.acquisition or own) == own or status.state not in ("acquiring", "stalled"):
+    bound = status.acquisition or own
+    if bound == own or is_of_finished_file(bound) or status.state not in ("acquiring", "stalled"):
         return
-    (beginning, _, end), (its_beginning, _, its_end) = own.partition("-"), bound.partition("-")
-    if (begins_alike := beginning == its_beginning) and end and its_end and status.state != "stalled":
-        return  # A file that ends otherwise may still be sending, so it is not just this one before it was mended.
+    begins_alike = own.partition("-")[0] == bound
     for kind, index in compared:
         if begins_alike or (kind == "projections" and (await client.frame(scan, kind, index, settings)).any()):
             await client.open(scan, settings, bound)

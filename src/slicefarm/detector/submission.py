@@ -1,7 +1,7 @@
 """Sending a file. It has no clock, so it can wait for room, and goes as fast as the cluster takes it.
 
-Its acquisition is named after its first and last frames, so another file's are refused. But a file may have been
-mended since it was begun, and only a store can say whether a slot's pixels are the file's own: it refuses others.
+Its acquisition is named after all its frames, so another file's are refused. But a follower or another program may
+have begun the scan, and only a store can say whether a slot's pixels are the file's own: it refuses others.
 So a file goes in *rounds*, each acknowledged whole before the next begins:
 
 1. The frames that are saved already. A file that differs is refused here, having added nothing.
@@ -92,7 +92,7 @@ async def send_file(
 ) -> None:
     """Returns once every frame is saved. Running it again carries on with the same scan. Files need their `guard`."""
     settings = await _own_settings(client, source, reuse)
-    acquisition = await asyncio.to_thread(acquisition_in, _reader(source, guard), source.settings)
+    acquisition = await asyncio.to_thread(acquisition_in, _reader(source, guard), source.settings, readers)
     try:
         is_new = await when_there_is_room(lambda: client.open(scan, settings, acquisition))
     except Problem as problem:

@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -38,13 +38,19 @@ def digest_of_pixels(pixels: Pixels) -> str:
     return digest_of(np.ascontiguousarray(pixels).data)
 
 
+def digests_of(
+    read: Callable[[FrameKind, int], Pixels], slots: Iterable[Slot], settings: ScanSettings, readers: int
+) -> list[str]:
+    with ThreadPoolExecutor(READERS if settings.frame_bytes > _LARGE_BYTES else readers) as pool:
+        return list(pool.map(lambda slot: digest_of_pixels(read(*slot)), slots))
+
+
 def differences(declared: ScanSettings, digests: Mapping[Slot, str], found: FileScan) -> list[str]:
     """In words. Every frame that has a digest is read again."""
     if words := unlike(declared, found.settings, found.jitters):
         return list(words.values())
-    with ThreadPoolExecutor(READERS if declared.frame_bytes > _LARGE_BYTES else found.readers) as pool:
-        now = pool.map(lambda slot: digest_of_pixels(read_frame(found, *slot)), digests)
-        other = sorted(slot for slot, digest in zip(digests, now, strict=True) if digest != digests[slot])
+    now = digests_of(functools.partial(read_frame, found), digests, declared, found.readers)
+    other = sorted(slot for slot, digest in zip(digests, now, strict=True) if digest != digests[slot])
     by_kind = {kind: [index for own, index in other if own == kind] for kind in FRAME_KINDS}
     return [f"other pixels in {kind} {runs(indexes)}" for kind, indexes in by_kind.items() if indexes]
 

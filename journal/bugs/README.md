@@ -439,6 +439,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [restored-scans-are-cleared-wrongly](recovery/restored-scans-are-cleared-wrongly.md): Restored scans were leased too soon, or not at all
 - [restored-series-called-unreachable](recovery/restored-series-called-unreachable.md): After a restore, a series' frames were called unreachable
 - [restoring-data-overwrites-newer-frames](recovery/restoring-data-overwrites-newer-frames.md): The steps that restore a scan's data could destroy newer frames, or restore nothing
+- [results-did-not-name-their-angles](recovery/results-did-not-name-their-angles.md): A result did not name its angles, nor a centre its frames
 - [rival-hides-a-frame](recovery/rival-hides-a-frame.md): An unanswered rival hid an acknowledged frame from `rebuild`
 - [running-at-backup-archived-since](recovery/running-at-backup-archived-since.md): A scan that was running in the ledger's backup was called lost, though the archive had all of it
 - [slow-disks-skip-receipts-and-marks](recovery/slow-disks-skip-receipts-and-marks.md): A slow disk made a node skip its receipts and its mark

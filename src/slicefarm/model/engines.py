@@ -33,6 +33,10 @@ def version_in(fingerprint: str) -> str:
     return fingerprint.partition(":")[0]
 
 
+def is_earlier(engine: str) -> bool:
+    return version_in(engine) in _CLASSES
+
+
 def for_engine(engine: str, settings: ScanSettings) -> ScanSettings:
     """The settings that give the bytes of the engine with that version or fingerprint."""
     wanted = _CLASSES.get(version_in(engine), ScanSettings)

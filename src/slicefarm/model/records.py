@@ -45,6 +45,7 @@ events/PAGE/GROUP/SEQ         a `StoredEvent`
 """
 
 import itertools
+import struct
 from collections.abc import Iterable
 from typing import Literal
 
@@ -53,6 +54,7 @@ import xxhash
 
 from slicefarm.model.api import ArchiveState, ScanStatus
 from slicefarm.model.clocks import Moment
+from slicefarm.model.engines import is_earlier
 from slicefarm.model.errors import Problem
 from slicefarm.model.flaws import FlawTally
 from slicefarm.model.moments import LedgerMoment
@@ -206,6 +208,9 @@ class Record(msgspec.Struct, frozen=True, array_like=True, gc=False, omit_defaul
     from_frames: FromFrames | None = None
     """For the first slice of a re-run's volume, which may outlast its frames."""
 
+    def is_same_frame(self, other: "Record") -> bool:
+        return (self.digest, self.angle_deg) == (other.digest, other.angle_deg)
+
     def counted_in(self, tally: FlawTally) -> "Record":
         """Without the frames that the tally knew of."""
         return msgspec.structs.replace(self, flaws=tally.add(self.flaws)) if self.flaws else self
@@ -261,8 +266,16 @@ def digest_of_all(parts: Iterable[bytes | bytearray | memoryview]) -> str:
 
 
 def inputs_digest(frames: Iterable[Record]) -> str:
-    """Names the exact frames that a slice was computed from. Give them in order of position."""
-    return digest_of("".join(frame.digest for frame in frames).encode())
+    """Names exact frames: their pixels and any measured angles. Give them in order of position."""
+    frames = list(frames)
+    pixels = digest_of("".join(frame.digest for frame in frames).encode())
+    angles = [frame.angle_deg for frame in frames if frame.angle_deg is not None]
+    return f"{pixels}+{digest_of(struct.pack(f'<{len(angles)}d', *angles))}" if angles else pixels
+
+
+def inputs_for(engine: str, inputs: str) -> str:
+    """As results and sidecars have them. The releases with the earlier engines left the angles out."""
+    return inputs.partition("+")[0] if is_earlier(engine) else inputs
 
 
 def contents_of(blobs: Iterable[str]) -> dict[str, str]:

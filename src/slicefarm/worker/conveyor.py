@@ -387,7 +387,7 @@ class Conveyor(Generic[Pixels]):
         scan = self.scans.get(news.scan_id)
         settings = news.settings and for_engine(news.engine, news.settings)
         is_outdated = scan and (scan.engine != news.engine or (news.placing and settings != scan.declared))
-        if not scan or is_outdated:  # As when a series has got its centre.
+        if not scan or is_outdated or scan.is_overturned_by(news):  # The former when a series has got its centre.
             if not settings:
                 return None  # A delayed report told the coordinator that we know it. The next one puts that right.
             scan = KnownScan(news.scan_id, settings, news.origin, news.placing, news.engine)

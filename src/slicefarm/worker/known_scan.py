@@ -8,13 +8,14 @@ from typing import Literal
 
 from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.measured import as_measured, less_many_turns
-from slicefarm.model.messages.work import Task
-from slicefarm.model.messages.workers import Placing, StandIns, Windows
+from slicefarm.model.messages.work import NamedFrames, Task
+from slicefarm.model.messages.workers import Placing, ScanNews, StandIns, Windows
 from slicefarm.model.recipe import Origin, Sweep, detector_of
-from slicefarm.model.records import Record, inputs_digest
+from slicefarm.model.records import Record, inputs_digest, inputs_for
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
 from slicefarm.model.sectors import late_flats, searched_first, with_found_center
 from slicefarm.model.segments import frame_home
+from slicefarm.model.selection import runs_of
 
 
 class KnownScan:
@@ -102,7 +103,16 @@ class KnownScan:
     @functools.cached_property
     def inputs(self) -> str:
         """Once every frame is known."""
-        return inputs_digest(self.frames[position] for position in range(self.settings.frames))
+        return inputs_for(self.engine, inputs_digest(map(self.frames.__getitem__, range(self.settings.frames))))
+
+    def named_frames(self) -> NamedFrames:
+        return NamedFrames(runs_of(self.frames), inputs_digest(map(self.frames.__getitem__, sorted(self.frames))))
+
+    def is_overturned_by(self, news: ScanNews) -> bool:
+        """Whether some frame or its centre has turned out to be another. All that was made of it is then void."""
+        has_other_center = len({self.settings.center, news.center} - {None, self.declared.center}) > 1
+        known = ((self.frames.get(position), record) for position, record in news.frames)
+        return has_other_center or any(own and not own.is_same_frame(record) for own, record in known)
 
     def take_frames(self, frames: list[tuple[int, Record]]) -> None:
         """Frames of zeros are skipped only at the end of a run of them, since the sums must then begin again."""

@@ -361,7 +361,7 @@ class _Worker:
             return
         if outcome:
             self._hops.passed(scan, "searched")
-            await self._leader.call("/searches", Searched(scan.id, outcome), type(None))
+            await self._leader.call("/searches", Searched(scan.id, outcome, scan.named_frames()), type(None))
             scan.to_search = False
 
     async def _keep_sending_checks(self) -> None:

@@ -14,14 +14,16 @@ from slicefarm.model.api import Publication
 from slicefarm.model.engines import AsIn08, for_engine
 from slicefarm.model.errors import Problem
 from slicefarm.model.measured import as_measured
+from slicefarm.model.messages.work import NamedFrames
 from slicefarm.model.old_formats import (
     predates_sectors,
     skipping_blanks_as,
 )
 from slicefarm.model.recipe import Origin
-from slicefarm.model.records import Header, Record, inputs_digest
+from slicefarm.model.records import Header, Record, inputs_digest, inputs_for
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
 from slicefarm.model.sectors import with_found_center
+from slicefarm.model.selection import numbers_of
 
 
 class ScanRecords(Queued):
@@ -42,8 +44,7 @@ class ScanRecords(Queued):
         """Each loading of a scan puts its frames in another order, so a cursor counts only with this."""
         self.publications: list[Publication] = []
         self.unpublished = set(range(settings.slices))
-        self.inputs: str | None = None
-        """Known once every frame is saved."""
+        self._inputs: str | None = None
         self._borrowed: Borrowed | None = None
         """For each of its `sources`, the positions here by those there."""
         for place, record in sorted(records.items(), key=lambda item: item[1].seq):
@@ -60,6 +61,16 @@ class ScanRecords(Queued):
         if is_narrow != isinstance(self._settings, AsIn08):  # Its work is planned as its workers do it.
             self._settings = for_engine(self.header.engine if is_narrow else "", self._settings)
         return self._settings
+
+    @property
+    def inputs(self) -> str | None:
+        """Known once every frame is saved."""
+        return self._inputs and inputs_for(self.header.engine, self._inputs)
+
+    def has_frames(self, named: NamedFrames) -> bool:
+        """Whether these very frames are saved."""
+        saved, positions = dict(self.frames_after(0)[0]), numbers_of(named.positions)
+        return saved.keys() >= {*positions} and inputs_digest(map(saved.__getitem__, positions)) == named.digest
 
     @property
     def volume_settings(self) -> ScanSettings:
@@ -155,7 +166,7 @@ class ScanRecords(Queued):
             if self.acquired.measured_angles and len(self.records) >= self.acquired.angles:
                 self._take_angles()
             if not self.unsaved:
-                self.inputs = self._inputs()
+                self._name_inputs()
 
     def _take_angles(self) -> None:
         """If all its projections have come."""
@@ -170,15 +181,15 @@ class ScanRecords(Queued):
     def _cannot_be_made(self, reason: str) -> None:
         self.failures.verdict = None if self.header.ended else reason
 
-    def _inputs(self) -> str | None:
-        return inputs_digest(self.records[frame] for frame in self.declared.frame_slots())
+    def _name_inputs(self) -> None:
+        self._inputs = inputs_digest(self.records[frame] for frame in self.declared.frame_slots())
 
     def borrow_frames(self, source: Self, lender: Queued | None = None) -> None:
         assert self.origin
         self.source, self.lender = source, lender
         self.feed_id = secrets.token_hex(8)
         self._borrowed = borrow(self.origin, self.settings, *self.sources)
-        self.inputs = self._borrowed.inputs
+        self._inputs = self._borrowed.inputs
 
     def frames_after(self, cursor: int) -> tuple[list[tuple[int, Record]], int]:
         """The feed from this cursor on, and the next cursor.

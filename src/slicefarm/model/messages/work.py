@@ -5,6 +5,7 @@ import msgspec
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.records import Record
 from slicefarm.model.report import RowCheck
+from slicefarm.model.selection import Run
 
 
 class Task(msgspec.Struct, frozen=True, array_like=True):
@@ -81,7 +82,15 @@ class Preview(msgspec.Struct, frozen=True):
     assumed: list[str] = []
 
 
+class NamedFrames(msgspec.Struct, frozen=True, array_like=True):
+    positions: tuple[Run, ...]
+    digest: str
+    """Their `inputs_digest`."""
+
+
 class Searched(msgspec.Struct, frozen=True):
     scan_id: str
     outcome: CenterSearch | str
     """A text says why the scan cannot be reconstructed."""
+    frames: NamedFrames | None = None
+    """All that its worker knew of. Workers of 0.10.0 name none."""

@@ -181,7 +181,7 @@ class Volume(Scan):
                 wanted = self._to_look_up(range(there.start - shift, stop - shift), has_moved)
                 self._take(segment.records, ((own[at], f"projections/{at + shift}") for at in wanted))
         if not (self.unsaved or self.inputs):
-            self.inputs = self._inputs()
+            self._name_inputs()
         return len(self.unsaved) < lacked
 
     def source_slots(self) -> list[str]:
@@ -202,7 +202,7 @@ class Volume(Scan):
 
     def close(self) -> None:
         """Without its inputs, no result is published or blamed."""
-        self.keepers, self.inputs, self.dealt_s = {}, None, -math.inf
+        self.keepers, self._inputs, self.dealt_s = {}, None, -math.inf
 
 
 def _settings_of(series: Queued, settings: ScanSettings, number: int) -> tuple[ScanSettings, str | None]:

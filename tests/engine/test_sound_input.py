@@ -7,6 +7,9 @@ from experiments.checks.awkward import LOOSE, drifting_axis, long_plate
 from experiments.checks.mixups import SOUND
 from experiments.checks.scans import random_scan
 from slicefarm.engine.check import check_scan, report_of, weigh_all_rows
+from slicefarm.engine.check.placing import move_by_mass
+from slicefarm.engine.check.whole import weigh
+from slicefarm.model.report import Estimate, RowCheck
 from tests.engine.test_check import codes, report
 
 
@@ -55,8 +58,39 @@ def test_the_move_centres_loose_grains_as_a_whole(kind):
     assert (complex(found.move_x_px, found.move_y_px), found.notes) == (pytest.approx(scan.move, abs=1), [])
 
 
-def test_a_move_from_rows_that_differ_says_so():
-    assert ["only what the checked rows show" in note for note in report(LOOSE["60 grains"](0)).notes] == [True]
+@pytest.mark.parametrize("kind", LOOSE)
+@pytest.mark.parametrize("seed", range(2))
+def test_the_checked_rows_alone_give_the_right_move_or_none(kind, seed):
+    found = report(scan := LOOSE[kind](seed))
+    if found.sample_offset is None:
+        assert (found.move_x_px, found.move_y_px, found.advice) == (None, None, [])
+    else:
+        assert complex(found.move_x_px, found.move_y_px) == pytest.approx(scan.move, abs=2)
+
+
+@pytest.mark.parametrize("kind", LOOSE)
+def test_tasks_that_overlap_weigh_each_row_once(kind):
+    scan, tasks = (
+        LOOSE[kind](2),
+        [range(7), range(16), range(10, 40), range(16, 17), range(17, 80), range(80, 96)],
+    )
+    hefts = [weigh(scan.settings, scan.read_band, task) for task in tasks]
+    move = move_by_mass(hefts, range(96))
+    assert complex(move.x, move.y) == pytest.approx(scan.move, abs=1)
+    assert move_by_mass(hefts[:3] + hefts[4:], range(96)) is None
+
+
+def test_a_report_says_why_rows_that_differ_give_no_move():
+    assert ["No move is given" in note for note in report(LOOSE["60 grains"](0)).notes] == [True]
+
+
+def test_one_grain_that_leaves_the_view_gives_no_move_for_the_others():
+    offsets = [
+        {"least_offset": (120.0, 0.0)},
+        *({"offset": (x, 9.0), "by_mass": Estimate(63.5, 0.1)} for x in (-30, 4)),
+    ]
+    checks = [RowCheck(row=row, projections=90, has_sample=True, beam=1e4, **own) for row, own in enumerate(offsets)]
+    assert report_of(checks, random_scan(0).but(rows=3).settings, None, pytest.fail).sample_offset is None
 
 
 def test_only_the_rows_that_are_reconstructed_are_weighed():

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from experiments.centers import periodic
+from experiments.checks.awkward import LOOSE
 from experiments.checks.scans import FAULTY, Made
 from slicefarm import Client
 from slicefarm.engine import find_center
@@ -90,6 +91,14 @@ def test_the_report_comes_during_a_scan_without_a_centre_and_outlives_its_nodes(
     eventually(lambda: not farm.cluster()["audits_pending"])
     restart("coordinator")
     assert report(farm, scan.name) == last
+
+
+def test_a_cluster_centres_loose_grains_as_a_whole(farm):
+    farm.open(scan := Held(grains := LOOSE["12 grains"](0)).scan)
+    farm.send(scan, scan.slots)
+    farm.wait(scan)
+    found = report(farm, scan.name)
+    assert (complex(found["move_x_px"], found["move_y_px"]), found["notes"]) == (pytest.approx(grains.move, abs=1), [])
 
 
 def test_the_moves_come_at_half_a_turn(farm):

@@ -96,6 +96,17 @@ class Weight(msgspec.Struct, frozen=True, array_like=True):
     """Its second moment about the axis."""
 
 
+class Heft(msgspec.Struct, frozen=True, array_like=True):
+    """The mass of all rows of some slices, and its centre in pixels, with the error of that."""
+
+    start: int
+    stop: int
+    mass: float = 0
+    x: float = 0
+    y: float = 0
+    error: float = 0
+
+
 class Mixups(msgspec.Struct, frozen=True, array_like=True):
     """The frames that look like another kind in one row."""
 
@@ -147,6 +158,8 @@ class RowCheck(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Something in view does not turn, and is not in the flats."""
     is_wide: bool = False
     """The sample is wider than the view."""
+    heft: Heft | None = None
+    """Of the task that has this row. If `projections` is 0, that is all that this tells."""
 
 
 def checked_rows(rows: int) -> list[int]:

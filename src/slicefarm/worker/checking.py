@@ -12,7 +12,7 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from concurrent.futures import Executor
 from weakref import WeakKeyDictionary
 
@@ -24,12 +24,13 @@ from slicefarm.engine.check import Sinogram, examine
 from slicefarm.engine.check.sinogram import milestones
 from slicefarm.model.errors import Problem
 from slicefarm.model.measured import less_many_turns
-from slicefarm.model.report import RowCheck, checked_rows
+from slicefarm.model.report import Heft, RowCheck, checked_rows
 from slicefarm.model.scan import FRAME_KINDS, ScanSettings
 from slicefarm.model.sectors import late_flats
 from slicefarm.worker.fetching import Pixels
 from slicefarm.worker.job import Job
 from slicefarm.worker.known_scan import KnownScan
+from slicefarm.worker.weighing import Scales
 
 log = logging.getLogger(__name__)
 
@@ -52,6 +53,8 @@ class _Watch:
         self._passed_on = self.told = 0
         self.fed_at_s = 0.0
         self._settings = settings
+        self.scales, self.has_told_heft = Scales(job, settings), False
+        self.heft: asyncio.Future[Heft | None] | None = None
         self._milestones = milestones(settings.chosen) if rows else []
         self._places = [(row - job.task.start + job.first_slice) * settings.bin - job.band.start for row in rows]
         used = ((kind, index) for kind in FRAME_KINDS if rows for index in settings.used(kind))
@@ -157,7 +160,12 @@ class Checker:
     def staged(self, job: Job[Pixels], frames: Mapping[int, Pixels], now_s: float) -> None:
         if job not in self._watches:
             self._watches[job] = _Watch(job)
-        if (watch := self._watches[job]).whole:
+        if not (watch := self._watches[job]).heft:
+            watch.scales.feed(frames)
+            if watch.scales.is_loaded and not job.scan.settings.measured_angles:
+                settings = replace(job.scan.settings, center=job.scan.declared.center)
+                watch.heft = asyncio.get_running_loop().run_in_executor(self._thread, watch.scales.heft, settings)
+        if watch.whole:
             return
         watch.feed(frames, job.scan.settings)
         watch.fed_at_s = now_s
@@ -170,13 +178,28 @@ class Checker:
             answer.cancel()
 
     def checks(self, job: Job[Pixels], row: int) -> bool:
-        """Once the job is summed."""
-        return row in self._watches[job].last
+        """Once the job is summed: whether there is a last answer to wait for."""
+        watch = self._watches[job]
+        return row in watch.last or bool(watch.heft and not watch.heft.done())
 
     async def last_answer(self, job: Job[Pixels], row: int) -> RowCheck | None:
         """Once the job is summed. None for a row that is not checked."""
-        answer = self._watches[job].last.get(row)
-        return await asyncio.shield(answer) if answer else None
+        if (watch := self._watches[job]).heft:
+            await asyncio.shield(watch.heft)
+        return await asyncio.shield(answer) if (answer := watch.last.get(row)) else None
+
+    def with_heft(self, job: Job[Pixels], row: int, check: RowCheck | None = None) -> RowCheck | None:
+        """The job's heft goes with each of its slices, since any one of them may be the only one that is published."""
+        heft = (coming := self._watches[job].heft) and coming.done() and coming.result()
+        return replace(check or RowCheck(row=row, projections=0), heft=heft) if heft else check
+
+    def early_hefts(self, jobs: Iterable[Job[Pixels]]) -> Iterator[tuple[str, RowCheck]]:
+        """Each also goes ahead, so that the leader need not record it in the tail."""
+        for job in jobs:
+            watch = self._watches.get(job)
+            if watch and not watch.has_told_heft and (check := self.with_heft(job, job.task.start)):
+                watch.has_told_heft = True
+                yield job.scan.id, check
 
     async def early_answers(self, jobs: Iterable[Job[Pixels]], now_s: float) -> list[tuple[str, RowCheck]]:
         """By the scan's id, for the rows that have grown enough in scans that still lack frames, or are whole."""

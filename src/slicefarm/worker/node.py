@@ -340,6 +340,7 @@ class _Worker:
         job, row, record, members = stored
         noted = replace(record, flaws=self._computer.flaws(job, row))
         engine = self.own_test.engines[job.scan.engine]
+        check = self._checker.with_heft(job, row, check)
         result = Result(self._boot, job.scan.id, row, job.scan.inputs, engine, noted, check, members)
         self._outbox.add(result)
         job.told_rows.add(row)
@@ -369,6 +370,7 @@ class _Worker:
             await asyncio.sleep(self._checker.rest_s)
             with self._complaints.noting("Cannot send early checks", Exception):  # The last ones go with the slices.
                 checks = await self._checker.early_answers(self._conveyor.jobs.values(), time.monotonic())
+                checks += self._checker.early_hefts(self._conveyor.jobs.values())
                 while checks:
                     await self._leader.call("/checks", take_call(checks), type(None))
 

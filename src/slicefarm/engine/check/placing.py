@@ -2,13 +2,13 @@
 
 import math
 import statistics
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 import numpy as np
 
 from slicefarm.engine.moments import Moments, fit_path, moments_of, noise_of
-from slicefarm.model.report import PARTNER_ROWS, RowCheck, Weight
+from slicefarm.model.report import PARTNER_ROWS, Heft, RowCheck, Weight
 
 _LEAST_SEEN, _LEAST_SHARE = 8, 0.1
 _FAINT, _CUT = 0.02, 0.1
@@ -16,6 +16,8 @@ _FAINT, _CUT = 0.02, 0.1
 _LEAST_MOVE = 1.0
 """In pixels."""
 _ENOUGH_ROWS = 3
+_ROUGH = 0.05
+"""Of its length: how well a move that is only a lower bound is known anyway."""
 _LEAN_DEG = 0.5, 15
 _ASLANT_ROWS = 2
 _LEAST_SWAY = 0.002
@@ -99,19 +101,35 @@ def move_of(exact: list[tuple[float, float]], least: list[tuple[float, float]]) 
     return Move(-x, -y, bool(least))
 
 
-def stand_for_all(offsets: list[tuple[float, float]], rows: int) -> bool:
+def stand_for_all(exact: list[tuple[float, float]], least: list[tuple[float, float]], rows: int) -> bool:
     """Whether these of so many checked rows tell where the whole sample is. Among loose grains, each has its own."""
-    if len(offsets) < min(_ENOUGH_ROWS, rows):
+    if len(offsets := exact + least) < max(1, min(_ENOUGH_ROWS, rows)):
         return False
-    return len(offsets) < 2 or math.sqrt(np.var(offsets, axis=0, ddof=1).sum() / len(offsets)) < _LEAST_MOVE * 2 / 3
+    within = max(_LEAST_MOVE * 2 / 3, _ROUGH * math.hypot(*np.mean(offsets, axis=0)) * bool(least))
+    return len(offsets) < 2 or math.sqrt(np.var(offsets, axis=0, ddof=1).sum() / len(offsets)) < within
 
 
-def move_by_mass(angles_deg: np.ndarray, lines: np.ndarray) -> Move | None:
-    """From the sums of all rows, (projection, column), if the sample stays in view and follows the angles."""
-    if not (moments := moments_of(lines, noise_of(lines))) or moments.contained.mean() < 0.9:
+def heft_of(slices: range, angles_deg: np.ndarray, lines: np.ndarray) -> Heft | None:
+    """From the sums of their rows, (projection, column). None if the sample does not stay in view."""
+    if not (moments := moments_of(lines, noise_of(lines))):
+        return Heft(slices.start, slices.stop)
+    if moments.contained.mean() < 0.9:
         return None
     path = fit_path(angles_deg[moments.contained], moments.position[moments.contained])
-    return Move(-path.x, -path.y) if path.leverage * path.residual < 2 * _LEAST_MOVE else None
+    mass = float(moments.mass[moments.contained].mean())
+    return Heft(slices.start, slices.stop, mass, path.x, path.y, path.leverage * path.residual)
+
+
+def move_by_mass(hefts: Iterable[Heft], slices: range) -> Move | None:
+    """If some of these have each of the slices just once, and the sample in them follows the angles."""
+    up_to = {slices.start: list[Heft]()}
+    for heft in sorted(hefts, key=lambda heft: (heft.start, heft.stop)):
+        if heft.start in up_to:
+            up_to.setdefault(heft.stop, [*up_to[heft.start], heft])
+    if not any(masses := [heft.mass for heft in up_to.get(slices.stop, ())]):
+        return None
+    x, y, error = np.average([(one.x, one.y, one.error) for one in up_to[slices.stop]], 0, masses).tolist()
+    return Move(-x, -y) if error < 2 * _LEAST_MOVE else None
 
 
 def lean_of(checks: Collection[RowCheck], sigmas: float, size: int) -> float | None:

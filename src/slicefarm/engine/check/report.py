@@ -117,8 +117,7 @@ _ALL_SHADED = (
     "in places. Values are then wrong. Look at the flats, and take others with --flats-from if the sample is in them."
 )
 _OF_SOME_ROWS = (
-    "The move centres only what the checked rows show. They differ, or few have the sample, so the whole of it may "
-    "need another move."
+    "No move is given. The checked rows differ, or few have the sample, and the others have not shown where it is."
 )
 _NEEDS_VARIATION: set[Symptom] = {"short_arc", "scale", "disorder", "off_path", "jump", "unmirrored"}
 
@@ -140,7 +139,7 @@ def report_of(
 ) -> Report:
     """For the settings that the slices are made with. The checks count from the first of `slices`.
 
-    All rows are weighed only if the checked ones cannot tell where the sample is."""
+    All rows are weighed only if the checked ones cannot tell where the sample is. Failing that, there is no move."""
     slices, pixel_size_um = slices or range(settings.slices), settings.pixel_size_um
     rows_checked, projections = sorted(c.row for c in checks), min((c.projections for c in checks), default=0)
     lit, partners = _lit(checks), partner_rows(len(slices))
@@ -158,11 +157,11 @@ def report_of(
     sound = all(finding.code == "leaves_view" for finding in findings)
     center, tilt_deg, of_axis = _axis(checks, settings, slices) if sound else (None, None, [])
     offsets = [check.offset for check in checks if check.offset and check.by_mass and _is_known(check.by_mass)]
-    move = move_of(offsets, [check.least_offset for check in checks if check.least_offset]) if sound else None
-    notes, overflows = list(_notes(checks, sound)), any(check.is_wide or check.least_offset for check in checks)
-    if sound and not overflows and not stand_for_all(offsets, len(checks)):
-        of_all = weigh_all_rows()
-        move, notes = of_all or move, notes + [_OF_SOME_ROWS] * bool(move and not of_all)
+    bounds = [check.least_offset for check in checks if check.least_offset]
+    move, notes = move_of(offsets, bounds) if sound else None, list(_notes(checks, sound))
+    if sound and not stand_for_all(offsets, bounds, len(checks)):
+        of_all = None if bounds or any(check.is_wide for check in checks) else weigh_all_rows()
+        move, notes = of_all, notes + [_OF_SOME_ROWS] * bool(move and not of_all)
     if lean_deg := lean_deg if sound else None:
         detail = f"The axis leans by about {lean_deg:+.1f} degrees along the beam, so parts of the sample rise and fall"
         of_axis.append(Finding("lean", f"{detail} as it turns, and are blurred. Correct the stage's pitch."))

@@ -7,13 +7,13 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from slicefarm.engine.center.search import exposures_of, field_of, spread_over
-from slicefarm.engine.check.placing import Move, move_by_mass
+from slicefarm.engine.check.placing import Move, heft_of, move_by_mass
 from slicefarm.engine.check.report import report_of
 from slicefarm.engine.check.rows import LEAST_COLUMNS, LEAST_PROJECTIONS, examine
 from slicefarm.engine.check.sinogram import Sinogram
 from slicefarm.engine.chosen import ReadBand, reading_chosen
 from slicefarm.engine.flat_field import least_beam
-from slicefarm.model.report import MOVING, RowCheck, checked_rows
+from slicefarm.model.report import MOVING, Heft, RowCheck, checked_rows
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 
 _READ_BYTES = 1 << 25
@@ -33,16 +33,28 @@ def check_scan(
 
 def weigh_all_rows(settings: ScanSettings, read_band: ReadBand, slices: range | None = None) -> Move | None:
     """What centres the sample, by every row of a few projections."""
-    rows = range(settings.rows) if slices is None else range(slices.start * settings.bin, slices.stop * settings.bin)
-    settings, read_band = settings.chosen, reading_chosen(settings, read_band)
-    if settings.angles < LEAST_PROJECTIONS or settings.columns < LEAST_COLUMNS:
+    heft = weigh(settings, read_band, slices := slices or range(settings.slices))
+    return move_by_mass([heft], slices) if heft else None
+
+
+def weighed_frames(settings: ScanSettings) -> dict[FrameKind, list[int]]:
+    """The numbers of the frames that `weigh` reads."""
+    if (chosen := settings.chosen).angles < LEAST_PROJECTIONS or chosen.columns < LEAST_COLUMNS:
+        return {}
+    places = exposures_of(chosen)
+    places["projections"] = spread_over(range(chosen.angles), LEAST_PROJECTIONS)
+    return {kind: [settings.used(kind)[place] for place in some] for kind, some in places.items()}
+
+
+@np.errstate(all="ignore")
+def weigh(settings: ScanSettings, read_band: ReadBand, slices: range) -> Heft | None:
+    if not (frames := weighed_frames(settings)):
         return None
-    stacks = {kind: read_band(kind, some, rows) for kind, some in exposures_of(settings).items()}
-    field, frames = field_of(settings, stacks, rows), spread_over(range(settings.angles), LEAST_PROJECTIONS)
+    rows, projections = range(slices.start * settings.bin, slices.stop * settings.bin), frames.pop("projections")
+    field = field_of(settings.chosen, {kind: read_band(kind, some, rows) for kind, some in frames.items()}, rows)
     lit = field.beams() >= least_beam(field.beams().tolist())
-    lines = [-field.logarithms(read_band("projections", [frame], rows))[0, lit].mean(axis=0) for frame in frames]
-    with np.errstate(all="ignore"):
-        return move_by_mass(np.take(settings.angles_deg, frames), np.array(lines))
+    lines = [-field.logarithms(read_band("projections", [frame], rows))[0, lit].sum(axis=0) for frame in projections]
+    return heft_of(slices, np.take(settings.angles_deg, projections), np.array(lines))
 
 
 def supported_angles(

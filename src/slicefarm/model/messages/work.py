@@ -59,7 +59,7 @@ class Result(msgspec.Struct, frozen=True):
     engine: str
     record: Record
     check: RowCheck | None = None
-    """If the row is one of those that are checked."""
+    """If the row is one of those that are checked, or its task has been weighed."""
     members: str | None = None
     """Their digest, as the worker knew it when it began to save the slice. Workers of 0.9.0 give none."""
 

@@ -10,7 +10,6 @@ from benchmarks.flags import flag
 from slicefarm.client.asynchronous import scan_path
 from slicefarm.detector.schedule import last_due_s
 from slicefarm.model.errors import invalid
-from slicefarm.model.processing import DEFAULT_TOLERANCE
 from slicefarm.model.scan import PixelType, ScanSettings
 from slicefarm.sources.synthetic import synthetic_settings
 
@@ -75,7 +74,7 @@ class Workload:
     flats: int = flag(20, "flats")
     darks: int = flag(10, "darks")
     fps: float = flag(100.0, "frames a second")
-    tolerance: float = flag(DEFAULT_TOLERANCE, "of the rounding of slices; 0 is none")
+    tolerance: float | None = flag(None, "of the rounding of slices; 0 is none (default: by the noise)", float)
     paganin: float = flag(0.0, "delta/beta for phase retrieval at 20 keV, 160 mm and 2 um; 55 has margins of 20 rows")
     ordinary: bool = flag(False, "remove rings, send half of the flats last as closing flats, and give no centre")
     off_middle: float | None = flag(None, "columns from the detector's middle to the axis (default: 0.8%%)", float)
@@ -152,13 +151,14 @@ class Workload:
         scaled = [f"scaled by {self.scale:g}"] * (self.scale != 1)
         if self.beamlines:
             return ", ".join([f"{len(self.series)} from four unlike beamlines", f"rows x {self.beamlines:g}", *scaled])
+        rounding = "rounded by the noise" if self.tolerance is None else f"rounded to {self.tolerance:g}"
         traits = [
             f"{self.scans} x ({self.angles} x {self.rows} x {self.columns}) at {self.fps:g} frames/s",
             f"{self.settings.frame_bytes * self.fps / 1e6:.0f} MB/s",
             "flats last" if self.flats_last else "ordinary" if self.ordinary else "flats first",
             *[f"{self.turn_deg:g} degrees in {self.passes} passes"] * ((self.turn_deg, self.passes) != (180, 1)),
             *[f"phase retrieval with margins of {self.settings.margin_rows} rows"] * bool(self.paganin),
-            f"slices rounded to {self.tolerance:g}" if self.tolerance else "slices unrounded",
+            "slices unrounded" if self.tolerance == 0 else f"slices {rounding}",
             *["no centre given"] * self.find_center,
             *["centre given"] * self.give_center,
             *scaled,

@@ -67,7 +67,7 @@ def measure(error: float, first_row: int) -> None:
             _native.round_to_step(running._sums[row], step, copy)
         with _timing("every scan, if rounded tiles defined the bytes: a second inversion to check the bound"):
             change = invert(settings.columns, receiver._tiles, 1) - exact
-        changes.append(np.array([rms(change), np.abs(change).max()]) / (settings.tolerance * rms(exact)))
+        changes.append(np.array([rms(change), np.abs(change).max()]) / (settings.rms_tolerance * rms(exact)))
         sizes_mb["slice at half the tolerance"] += _mb(pack_slice("slices.0", *rounded(exact, 5e-5)).blob)
     worst, ready = np.max(changes, axis=0), final_after(settings.columns, settings.angles_deg)
     print(f"Tiles alone change a slice by {worst[0]:.2f} tolerances RMS, and {worst[1]:.2f} at most (the bound is 2)")

@@ -33,7 +33,7 @@ def _sums(truth: ScanSettings, center_error: float = 0, flats_seed: int = 0, bla
                 frames[-1] = 100
             running.add("projections", frames)
             if stop in _CUTS:
-                found[stop] = running.estimate(0), rounded(running.preview(0)[0], settings.tolerance)
+                found[stop] = running.estimate(0), rounded(running.preview(0)[0], settings.rms_tolerance)
         return found | {settings.angles: (running.final(0),) * 2}
 
 

@@ -71,7 +71,7 @@ def final_after(columns: int, angles_deg: tuple[float, ...]) -> np.ndarray:
 
 def can_gain(settings: ScanSettings, projections: int) -> bool:
     """Whether tiles are worth sending, once so many projections are in. Ring removal changes them all near the end."""
-    if not settings.tolerance or settings.remove_rings or settings.chosen.angles != settings.angles:
+    if not settings.rms_tolerance or settings.remove_rings or settings.chosen.angles != settings.angles:
         return False
     if projections < max(_FIRST_PROJECTIONS, _FIRST_SHARE * settings.angles):
         return False
@@ -89,7 +89,7 @@ def tile_step(settings: ScanSettings, running: RunningSum, row: int, error: floa
     """The slice's RMS is not known yet. Wedges of the spectrum hold about equal energy, so a preview predicts it."""
     preview, projections = running.preview(row)
     expected_rms = rms(preview) * math.sqrt(projections / settings.angles)
-    return float(np.float32(error * settings.tolerance * expected_rms / error_per_step(settings.columns)))
+    return float(np.float32(error * settings.rms_tolerance * expected_rms / error_per_step(settings.columns)))
 
 
 def rms(image: np.ndarray) -> float:

@@ -31,7 +31,7 @@ class RivalSum:
         self.projections += len(frames)
 
     def final(self, row: int) -> Rounded:
-        return rounded(self._sum.slice(row), self._settings.tolerance)
+        return rounded(self._sum.slice(row), self._settings.rms_tolerance)
 
     def slice(self, row: int) -> np.ndarray:
         return self.final(row).image

@@ -19,7 +19,7 @@ from experiments.rounding.scans import rows
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.blobs.slices import pack_slice, unpack_slice
 from slicefarm.engine.rounding import rounded
-from slicefarm.model.processing import DEFAULT_TOLERANCE
+from slicefarm.model.processing import USUAL_TOLERANCE
 
 Coder = tuple[Callable[[np.ndarray], Any], Callable[[Any], Any]]
 
@@ -73,7 +73,7 @@ def cells(image: np.ndarray) -> dict[str, str]:
     def cell(size: int, pack_ms: float, unpack_ms: float) -> str:
         return f"{size / image.nbytes:.3f}, {pack_ms:.3g} / {unpack_ms:.3g}"
 
-    (values, step), rounding_ms = timed(rounded, image, DEFAULT_TOLERANCE)
+    (values, step), rounding_ms = timed(rounded, image, USUAL_TOLERANCE)
     found = {"Rounding itself": f"{rounding_ms:.2g}"}
     for name, given in {"Unrounded": (image, 0), "Fitted prediction, zstd (ours)": (values, step)}.items():
         packed, pack_ms = timed(pack_slice, "slices/0", *given)

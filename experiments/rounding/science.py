@@ -13,7 +13,7 @@ from scipy.signal.windows import parzen
 from experiments.rounding.scans import Row, rows
 from slicefarm.engine.angles import angle_weights
 from slicefarm.engine.rounding import noise_of, rounded
-from slicefarm.model.processing import DEFAULT_TOLERANCE
+from slicefarm.model.processing import USUAL_TOLERANCE
 
 _PIXELS, _PADDED, _FINER = 4000, 1 << 15, 4
 
@@ -46,7 +46,7 @@ def main() -> None:
         down, right = np.argwhere(image != 0)[random.integers(np.count_nonzero(image), size=_PIXELS)].T
         exact = by_the_formulas(row, right - side // 2, side // 2 - 1 - down)
         noise = row.slice(row.integrals + row.noise(seed=1)) - image
-        errors = [(rounded(image, DEFAULT_TOLERANCE).image - image)[down, right], image[down, right] - exact]
+        errors = [(rounded(image, USUAL_TOLERANCE).image - image)[down, right], image[down, right] - exact]
         scale = rms(image[image != 0])
         ripple = noise_of(image)
         cells = [*map(rms, errors), rms(noise[down, right]), ripple]

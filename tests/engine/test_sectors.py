@@ -49,7 +49,9 @@ def change(settings, frames, row=0):
     """As shares of what is allowed: the RMS, and the worst pixel's."""
     exact = summed(RunningSum, replace(settings, tolerance=0), frames, row).slice(0)
     error = summed(SectorSum, settings, frames, row).close(0).final.image - exact
-    return np.array([rms(error), abs(error).max()]) / allowed_change(settings.tolerance, rms(exact), noise_of(exact))
+    return np.array([rms(error), abs(error).max()]) / allowed_change(
+        settings.rms_tolerance, rms(exact), noise_of(exact)
+    )
 
 
 @pytest.mark.parametrize("sample", sorted(SAMPLES.keys() - {"grain outside", "region of a rock"}))

@@ -74,7 +74,7 @@ def _rows_after_cuts(job: Job[Any]) -> list[int]:
 
 
 def _any_estimate(self: computing.Computer, job: Job[Any], row: int) -> Rounded:
-    return rounded(_estimate(self, job, row).image * random.uniform(0.7, 1), job.scan.settings.tolerance)
+    return rounded(_estimate(self, job, row).image * random.uniform(0.7, 1), job.scan.settings.rms_tolerance)
 
 
 def _with_an_early_window(self: conveyor.Conveyor[Any], news: ScanNews) -> KnownScan | None:

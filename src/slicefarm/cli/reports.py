@@ -8,6 +8,7 @@ import typer
 from rich.filesize import decimal
 
 from slicefarm.model.api import ClusterStatus, Refusal, ScanList, ScanStatus
+from slicefarm.model.noise import follows_noise
 from slicefarm.model.phase import optics_of
 from slicefarm.model.recipe import Recipe
 from slicefarm.model.report import Report
@@ -66,6 +67,7 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
     left += f", which MISSED its {settings.deadline_s:g} s deadline" if status.missed_deadline else ""
     size = f", each {status.slice_columns} x {status.slice_columns}" if status.slice_columns else ""
     slices = status.rows * (1 if status.volumes is None else status.volumes)
+    within = f"within {settings.rms_tolerance:g} of a slice's RMS" if settings.rms_tolerance else "none"
     facts = [
         ["Scan", scan],
         ["State", _state(status) + left],
@@ -85,7 +87,7 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         ["Zingers", "removed" * settings.remove_zingers],
         ["Flats", f"interpolated towards the last {settings.closing_flats}" if settings.closing_flats else ""],
         ["Phase", f"Paganin, with {optics_of(settings)}" if settings.paganin else ""],
-        ["Rounding", f"within {settings.tolerance:g} of a slice's RMS" if settings.tolerance else "none"],
+        ["Rounding", "by the noise" if follows_noise(settings) else within],
     ]
     for kind in FRAME_KINDS:
         if len(used := settings.used(kind)) < settings.count(kind):

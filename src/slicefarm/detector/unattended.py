@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import quote, unquote
 
+from msgspec import UNSET
 from msgspec.structs import fields, replace
 
 from slicefarm.blobs.protocol import Link
@@ -27,6 +28,7 @@ from slicefarm.detector.joining import lenders_of
 from slicefarm.detector.schedule import Frame, frames_of
 from slicefarm.detector.submission import reuse_for
 from slicefarm.detector.watching import Needs, Phase
+from slicefarm.model.engines import as_accepted
 from slicefarm.model.errors import Problem
 from slicefarm.model.processing import COUNTING, given
 from slicefarm.model.records import digest_of
@@ -161,7 +163,9 @@ class Unattended:
             return ["other lenders"]
         lent = {name for kind in self._reuse.lenders for name in (kind, *COUNTING[kind], f"{kind[:-1]}_value")}
         theirs = replace(recipe.settings, center=None) if recipe.search else recipe.settings
-        words = unlike(source.settings, theirs, source.jitters)
+        words = unlike(as_accepted(recipe.engine, source.settings), theirs, source.jitters)
+        if theirs.tolerance is UNSET and source.settings.tolerance is not UNSET:
+            words["tolerance"] = "rounding by the noise"
         if theirs.center is None and source.settings.center is not None:
             words["center"] = "a centre that was searched for"
         for kind in FRAME_KINDS[:2] if earlier_flags else ():

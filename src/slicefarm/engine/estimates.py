@@ -21,4 +21,4 @@ def first_cut(settings: ScanSettings) -> int | None:
     directions = (np.array(settings.angles_deg[::-1]) % 180 * _DIRECTIONS / 180).astype(int)
     to_come = np.sort(np.unique(directions, return_index=True)[1])[: _DIRECTIONS // 2][-1]
     most_to_come = settings.angles // (PARTS + 1) if settings.remove_rings else settings.angles // 2
-    return settings.angles - min(int(to_come), most_to_come) if settings.tolerance else None
+    return settings.angles - min(int(to_come), most_to_come) if settings.rms_tolerance else None

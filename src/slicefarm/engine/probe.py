@@ -12,7 +12,7 @@ from slicefarm.engine.threads import Threads
 from slicefarm.model import sectors
 from slicefarm.model.engines import VERSIONS, for_engine
 from slicefarm.model.old_formats import predates_sectors
-from slicefarm.model.processing import DEFAULT_TOLERANCE, FilterName
+from slicefarm.model.processing import USUAL_TOLERANCE, FilterName
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import FRAME_KINDS, ScanSettings
 
@@ -66,7 +66,7 @@ def fingerprint(instruction_set: str | None = None, version: str = VERSIONS[max(
                 energy_kev=20,
                 distance_mm=160,
                 pixel_size_um=2,
-                tolerance=DEFAULT_TOLERANCE if name == "parzen" else 0,
+                tolerance=USUAL_TOLERANCE if name == "parzen" else 0,
             )
             running = RunningSum(for_engine(version, settings), ROWS, threads)
             for kind in FRAME_KINDS:

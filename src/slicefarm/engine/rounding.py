@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.engine import _native
-from slicefarm.model.processing import DEFAULT_TOLERANCE
+from slicefarm.model.processing import USUAL_TOLERANCE
 
 _STEPS = (3.85, 3.4, 1.9)
 """In units of the allowed RMS change. Errors that are spread evenly over the circle allow the first, those spread over
@@ -90,7 +90,7 @@ def rounded(image: NDArray[np.float32], tolerance: float, coded: Coded | None = 
 
 def change_lost_in(noise: float, tolerance: float, rms: float) -> float:
     """A noise of 0 is unknown, and sets no limit."""
-    return tolerance * max(_OF_THE_NOISE * noise / DEFAULT_TOLERANCE, _LEAST_SHARE * rms) if noise > 0 else math.inf
+    return tolerance * max(_OF_THE_NOISE * noise / USUAL_TOLERANCE, _LEAST_SHARE * rms) if noise > 0 else math.inf
 
 
 def allowed_change(tolerance: float, rms: float, roughness: float) -> float:

@@ -88,13 +88,13 @@ class RunningSum(Summing):
             is_whole = self._is_whole
         if is_whole:
             return self.final(row).image
-        return rounded(self.preview(row)[0], self._settings.tolerance).image
+        return rounded(self.preview(row)[0], self._settings.rms_tolerance).image
 
     def final(self, row: int) -> Rounded:
         """The slice with its step, once every frame is in."""
         if row in self.hopeless_rows():
             raise invalid(f"The closing flats change too much of row {row}. Sum it again, with all flats first.")
-        return rounded(self._invert(row), self._settings.tolerance, noise=float(self._noise_rms[row]))
+        return rounded(self._invert(row), self._settings.rms_tolerance, noise=float(self._noise_rms[row]))
 
     def preview(self, row: int) -> tuple[np.ndarray, int]:
         """The slice so far, unrounded, and the number of projections in it."""
@@ -105,7 +105,7 @@ class RunningSum(Summing):
         """What the projections so far add to the slice, without making up for those to come."""
         with self._changing:
             image = self._invert(row, scale=1.0)
-        return rounded(image, self._settings.tolerance)
+        return rounded(image, self._settings.rms_tolerance)
 
     def _invert(self, row: int, scale: float | None = None) -> np.ndarray:
         self._check_row(row)

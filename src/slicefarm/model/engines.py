@@ -3,7 +3,7 @@
 An earlier version is asked for by the class of the settings. That is no field, so no user can ask for one.
 """
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from slicefarm.model.scan import ScanSettings
 
@@ -35,6 +35,11 @@ def version_in(fingerprint: str) -> str:
 
 def is_earlier(engine: str) -> bool:
     return version_in(engine) in _CLASSES
+
+
+def as_accepted(engine: str, settings: ScanSettings) -> ScanSettings:
+    """An earlier engine does not round by the noise, so the recipe says how it does, and re-runs keep that."""
+    return replace(settings, tolerance=settings.rms_tolerance) if is_earlier(engine) else settings
 
 
 def for_engine(engine: str, settings: ScanSettings) -> ScanSettings:

@@ -2,6 +2,10 @@
 
 import math
 
+from msgspec import UnsetType
+
+from slicefarm.model.processing import share_of_rms
+
 MAX_SIDE, MAX_SIDE_IN_0_8 = 16_384, 8192
 STITCHED_FROM = 0.1
 """Of the detector's width: how far from the middle the axis of a half acquisition is, at the least."""
@@ -18,7 +22,7 @@ class OutputGeometry:
     bin: int
     center: float | None
     slice_width: int | None
-    tolerance: float
+    tolerance: float | UnsetType | None
 
     @property
     def is_full_turn(self) -> bool:
@@ -55,11 +59,15 @@ class OutputGeometry:
         return self.slice_columns**2 * 4
 
     @property
+    def rms_tolerance(self) -> float:
+        return share_of_rms(self.tolerance)
+
+    @property
     def packed_slice_bytes(self) -> float:
         """About the most. The corners are zero, and elsewhere noise takes a bit more than log2(1 / tolerance) bits."""
-        if self.tolerance < _FINEST_PACKED_TOLERANCE:
+        if self.rms_tolerance < _FINEST_PACKED_TOLERANCE:
             return 0.7 * self.slice_bytes
-        return math.pi / 4 * max(1.5, 1.1 - math.log2(self.tolerance)) / 32 * self.slice_bytes
+        return math.pi / 4 * max(1.5, 1.1 - math.log2(self.rms_tolerance)) / 32 * self.slice_bytes
 
     def updates(self, rows: float, angles: float) -> float:
         """The usual unit of tomography's cost: one update adds one projection to one pixel of one slice."""

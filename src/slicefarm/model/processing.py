@@ -13,7 +13,8 @@ from slicefarm.model.errors import invalid
 
 FilterName = Literal["ramlak", "shepp", "hann", "parzen"]
 
-DEFAULT_TOLERANCE = 1e-4
+USUAL_TOLERANCE = 1e-4
+"""A scan without a `tolerance` is rounded as with this one, unless its noise allows more."""
 RECIPE, FRAMES = "How to reconstruct", "Which frames to use, counted from 0"
 
 
@@ -69,9 +70,10 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
     """It takes nine tenths of their streaks or more. It is off because it computes more, and may dim a crack that is
     edge-on in one projection. Turn it on when slices show thin, straight lines. See journal/zingers-and-flats.md."""
     tolerance: Annotated[
-        float, About("Rounding may change a slice by this share of its RMS. Usually 1e-4; 0 is none.", (0, 1))
-    ] = DEFAULT_TOLERANCE
-    """docs/engine.md has the bound for one pixel."""
+        float | None,
+        About("Rounding may change a slice by this share of its RMS; 0 is none. Usually it follows the noise.", (0, 1)),
+    ] = None
+    """docs/engine.md has the bounds."""
     slice_width: Annotated[
         int | None, About("A slice's side, from the detector's width to twice that. Usually what the turn shows.")
     ] = None
@@ -106,7 +108,7 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
         if self.ring_strength:
             msgspec.structs.force_setattr(self, "remove_rings", True)
         for name, (_, about) in SETTINGS.items():
-            if about.within and (value := getattr(self, name)) is not None:
+            if about.within and (value := getattr(self, name)) not in (None, msgspec.UNSET):
                 require_within(name, value, *about.within)
 
 
@@ -147,6 +149,11 @@ def merged(earlier: Mapping[str, Any], later: Mapping[str, Any]) -> dict[str, An
     replaced |= {"turn": None, "pick_projections": ()} if later.keys() & {"turn", "pick_projections"} else {}
     replaced |= {"center_guess": None} if later.get("center") is not None else {}
     return {**earlier, **replaced, **later}
+
+
+def share_of_rms(tolerance: float | msgspec.UnsetType | None) -> float:
+    """By which rounding may change a slice, whatever its noise."""
+    return USUAL_TOLERANCE if tolerance is None or tolerance is msgspec.UNSET else tolerance
 
 
 def require_within(what: str, value: float, low: float, high: float) -> None:

@@ -78,6 +78,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     """Those of `skip_projections` that nobody chose, and that were added for holding only zeros."""
     center_guess: float | UnsetType | None = UNSET  # type: ignore[assignment]
     """None becomes unset, and so is left out of answers. Clients of 0.8.0 refuse the field."""
+    tolerance: float | UnsetType | None = UNSET  # type: ignore[assignment]
+    """Likewise, since earlier releases take only a number. `rms_tolerance` is always one."""
     keep_blanks: bool | UnsetType = UNSET
     """The frames are cut from taller ones, whose blanks are skipped already. Zeros in these rows make no blank."""
     measured_angles: bool | UnsetType = UNSET
@@ -103,6 +105,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         self._take_python_values()
         force_setattr(self, "measured_angles", self.measured_angles or UNSET)
         force_setattr(self, "metadata", checked(self.metadata))
+        if self.tolerance is None:
+            force_setattr(self, "tolerance", UNSET)
         require_within("rows", self.rows, 1, MAX_SIDE)
         require_within("columns", self.columns, 2, MAX_SIDE)
         if any(getattr(self, name) is not UNSET for name in SERIES_FIELDS):

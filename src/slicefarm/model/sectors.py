@@ -43,7 +43,7 @@ def in_sectors(settings: ScanSettings) -> bool:
     """Such a scan can be summed without its centre and its `late_flats`. A centre far from the guess ends that."""
     if settings.measured_angles and (settings.turn is not None or not _about(settings)[2]):
         return False  # Not until they have all come.
-    if settings.columns // settings.bin < least_columns(settings) or settings.tolerance < LEAST_TOLERANCE:
+    if settings.columns // settings.bin < least_columns(settings) or settings.rms_tolerance < LEAST_TOLERANCE:
         return False
     if settings.chosen.angles < LEAST_ANGLES or (settings.ring_strength or 1) > 1:
         return False

@@ -226,7 +226,7 @@ class Previewer:
         def pack(make: _Work) -> tuple[Packed, int, float]:
             with self._computer.witness.busy_with(None):
                 began, (image, projections) = thread_time(), make()
-                picture = rounded(reduced(image, order.size), order.scan.settings.tolerance)
+                picture = rounded(reduced(image, order.size), order.scan.settings.rms_tolerance)
                 packed = pack_slice(slot("previews", order.row), *picture)
                 return packed, projections, thread_time() - began
 

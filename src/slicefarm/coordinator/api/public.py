@@ -9,6 +9,7 @@ import secrets
 import time
 
 from aiohttp import web
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from slicefarm.blobs.sidecars import pack_sidecar
@@ -279,7 +280,8 @@ async def _status(term: Term, request: web.Request, frames_lag_s: float = STATUS
 
 
 def _is_a_repeat(declared: ScanSettings, settings: ScanSettings) -> bool:
-    """Two fields are only hints."""
+    """Two fields are only hints. A repeat without a tolerance takes the scan's."""
+    settings = replace(settings, tolerance=declared.tolerance) if settings.tolerance is UNSET else settings
     hints = {"flats_last": settings.flats_last, "blank_projections": settings.blank_projections}
     return declared.skip_projections == settings.skip_projections and replace(declared, **hints) == settings
 

@@ -30,7 +30,7 @@ _MOST_STEPS = 4e8
 
 class Budget:
     def __init__(self, course: Course, rows: int, patches: int, settings: ScanSettings) -> None:
-        self._course, self._patches, self._tolerance = course, patches, settings.tolerance
+        self._course, self._patches, self._tolerance = course, patches, settings.rms_tolerance
         self._by_noise = rounds_by_noise(settings)
         self._outer, self._outer_patches = np.zeros(rows), 0
         self.inner, self.coded, self.spent = np.zeros((3, rows))

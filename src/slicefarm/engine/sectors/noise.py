@@ -29,7 +29,7 @@ _PLAINLY_LESS = 0.85
 def rounds_by_noise(settings: ScanSettings) -> bool:
     """Phase retrieval leaves noise that is too slight and too smooth for a slice's roughness to show it."""
     shows_noise = min(settings.columns, settings.angles) >= _LEAST_SIDE
-    return bool(settings.paganin and settings.tolerance) and shows_noise and not isinstance(settings, AsIn10)
+    return bool(settings.paganin and settings.rms_tolerance) and shows_noise and not isinstance(settings, AsIn10)
 
 
 class Noise:

@@ -127,7 +127,7 @@ class SectorSum(Summing):
         energies = bundle.budget.spent, bundle.budget.coded
         spent, coded_rms = (closing.scale * math.sqrt(each[row - bundle.sums.start]) for each in energies)
         noise = closing.scale * math.sqrt(self._levels[1, row]) if rounds_by_noise(self._settings) else 0
-        final = rounded(image, self._settings.tolerance, Coded(decode(), spent, coded_rms, decode), noise)
+        final = rounded(image, self._settings.rms_tolerance, Coded(decode(), spent, coded_rms, decode), noise)
         if not final.step and (spent or image.any()):
             return None
         return Closed(final, [*sectors, codec.packed(replace(closing, step=final.step))])

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 
 import numpy as np
+from msgspec import UNSET
 
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import assumed_center
@@ -46,13 +47,14 @@ def unlike(planned: ScanSettings, found: ScanSettings, jitters: Mapping[str, flo
         off_deg = np.abs(np.subtract(planned.angles_deg, found.angles_deg)).max(initial=0)
         if off_deg > _SAME_DEG:
             words["angles_deg"] = f"angles that differ by up to {off_deg:.3g} degrees"
-    apart = NO_MATTER | _BLANKS
+    apart = NO_MATTER | _BLANKS | ({"tolerance"} if found.tolerance is UNSET else set())  # It takes the scan's.
     if found.center is None:  # The cluster may have found it.
         is_assumed = planned.center_guess == assumed_center(found)
         apart |= {"center", "center_guess"} if is_assumed else {"center"}
     for name in planned.__struct_fields__:
-        if name not in apart and getattr(planned, name) != getattr(found, name):
-            words[name] = f"{name} {getattr(found, name)} in place of {getattr(planned, name)}"
+        was, has = (None if (value := getattr(one, name)) is UNSET else value for one in (planned, found))
+        if name not in apart and was != has:
+            words[name] = f"{name} {has} in place of {was}"
     then, now = planned.metadata or {}, found.metadata or {}
     for key in sorted((then.keys() | now.keys()) - {SOURCE_FILE}) if then else ():  # 0.8.0 recorded none.
         if not _is_same(key, then.get(key), now.get(key), found.pixel_size_um or 0, jitters.get(key, 0)):

@@ -21,7 +21,7 @@ from slicefarm.coordinator.core.reruns import plan_rerun
 from slicefarm.coordinator.core.series.series import Series, new_scan
 from slicefarm.coordinator.core.tails import Tails
 from slicefarm.coordinator.core.upkeep.losses import Losses
-from slicefarm.model.engines import AsIn09, for_engine
+from slicefarm.model.engines import AsIn09, as_accepted, for_engine
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.records import Header
@@ -53,11 +53,12 @@ class Accepting:
     ) -> None:
         """For a name that is not taken."""
         header = Header(new_id, "active", 0, self._staffing.engine, accepted_at=unix_s, binds=binds)
-        self._accept(new_scan(name, header, settings))
+        self._accept(new_scan(name, header, as_accepted(header.engine, settings)))
 
     def dry_run_requested(self, name: str, settings: ScanSettings) -> float | None:
         """Returns the tail that the scan could expect, or raises its refusal. Nobody waits or is moved for it."""
-        scan = new_scan(name, Header("", "active", 0, self._staffing.engine, accepted_at=self._unix_s()), settings)
+        header = Header("", "active", 0, self._staffing.engine, accepted_at=self._unix_s())
+        scan = new_scan(name, header, as_accepted(header.engine, settings))
         return self._admission.expected_tail_s(scan, self._admit(scan, dry_run=True))
 
     def rerun_requested(

@@ -1,0 +1,24 @@
+"""Which scans are rounded by their photon noise. That follows from the recipe alone. See docs/engine.md."""
+
+from msgspec import UNSET
+
+from slicefarm.model.engines import AsIn10
+from slicefarm.model.scan import ScanSettings
+from slicefarm.model.sectors import LEAST_FLATS
+
+_LEAST_SIDE = 64
+"""It takes so many columns, and so many projections, to measure the noise."""
+
+
+def can_measure_noise(settings: ScanSettings) -> bool:
+    """Whether the engine can tell a slice's noise from that of the frames.
+
+    A correction that changes the noise in a way that it cannot tell must make this false.
+    """
+    has_enough = min(settings.columns // settings.bin, settings.chosen.angles) >= _LEAST_SIDE
+    return has_enough and not isinstance(settings, AsIn10)
+
+
+def follows_noise(settings: ScanSettings) -> bool:
+    """Others without a `tolerance` are rounded as with the usual one. So is a row whose flats are not good enough."""
+    return settings.tolerance is UNSET and settings.chosen.flats >= LEAST_FLATS and can_measure_noise(settings)

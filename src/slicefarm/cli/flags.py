@@ -4,14 +4,16 @@ import functools
 import inspect
 import re
 from collections.abc import Callable, Collection
+from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
 import typer
 
+from slicefarm.cli.settings import in_file, in_turn, of_scan
 from slicefarm.model.errors import invalid
 from slicefarm.model.metadata import ScanMetadata
-from slicefarm.model.processing import FRAMES, QUANTITIES, SETTINGS, Numbers
+from slicefarm.model.processing import FRAMES, QUANTITIES, RECIPE, SETTINGS, Numbers
 from slicefarm.model.selection import numbers_in
 
 Command = Callable[..., Any]
@@ -48,10 +50,22 @@ def takes(**sources: Command) -> Callable[[Command], Command]:
 def recipe_flags(without: Collection[str] = (), lists: bool = False) -> Command:
     """A source for `takes`, which gives the settings that were given, by name. With `lists`, see `take_list`."""
 
-    def read(**flags: Any) -> dict[str, Any]:
-        return {name: _read(name, value) for name, value in flags.items() if value is not None}
+    def read(
+        context: typer.Context,
+        settings: Annotated[
+            Path | None, option(RECIPE, "Begin with these: TOML, or a recipe's .json.", metavar="FILE")
+        ] = None,
+        like: Annotated[str | None, option(RECIPE, "Begin with that scan's settings.", metavar="GROUP/NAME")] = None,
+        **flags: Any,
+    ) -> dict[str, Any]:
+        return in_turn(
+            of_scan(like, context.params.get("cluster"), without) if like else {},
+            in_file(settings, without) if settings else {},
+            {name: _read(name, value) for name, value in flags.items() if value is not None},
+        )
 
-    return _signed(read, [_parameter(name, lists) for name in SETTINGS if name not in without])
+    *own, _ = inspect.signature(read).parameters.values()
+    return _signed(read, own + [_parameter(name, lists) for name in SETTINGS if name not in without])
 
 
 def metadata_flag(

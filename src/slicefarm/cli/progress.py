@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable
+import sys
+from collections.abc import AsyncIterator, Callable, Iterator
 from typing import TYPE_CHECKING
 
 from rich.console import Console
+from rich.markup import escape
 from rich.progress import BarColumn, MofNCompleteColumn, Progress, TimeElapsedColumn, TimeRemainingColumn
 
 from slicefarm.cli.reports import warn
@@ -24,7 +26,7 @@ def progress_bars() -> Progress:
     console = Console(stderr=True)
     times = TimeElapsedColumn(), TimeRemainingColumn()
     columns = "{task.description}", BarColumn(), MofNCompleteColumn(), *times
-    return Progress(*columns, console=console, disable=not console.is_terminal)
+    return Progress(*columns, console=console, redirect_stdout=sys.stdout.isatty(), disable=not console.is_terminal)
 
 
 def counter(bars: Progress, description: str) -> Callable[[int, int], None]:
@@ -33,14 +35,22 @@ def counter(bars: Progress, description: str) -> Callable[[int, int], None]:
     return lambda done, total: bars.update(bar, completed=done, total=total)
 
 
+@contextlib.contextmanager
+def passing_counter(bars: Progress, description: str) -> Iterator[Callable[[int, int], None]]:
+    """The same, but the bar goes after the block. So those of many scans do not fill the screen."""
+    bar = bars.add_task(escape(description), total=None)
+    try:
+        yield lambda done, total: bars.update(bar, completed=done, total=total)
+    finally:
+        bars.remove_task(bar)
+
+
 async def follow(client: "AsyncClient", scan: str, bars: Progress) -> ScanStatus:
     """Shows a scan's final slices until it is complete."""
-    show = counter(bars, "Slices final")
-    while True:
-        status = await client.wait(scan, _REFRESH_S)
-        show(status.final_slices, status.rows * (status.volumes or 1))
-        if status.state == "complete":
-            return status
+    with passing_counter(bars, f"Slices of {scan} final") as show:
+        while (status := await client.wait(scan, _REFRESH_S)).state != "complete":
+            show(status.final_slices, status.rows * (status.volumes or 1))
+    return status
 
 
 @contextlib.asynccontextmanager

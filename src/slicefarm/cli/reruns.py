@@ -7,8 +7,10 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import msgspec
 import typer
+from msgspec.structs import replace
 
-from slicefarm.cli.connecting import Json, Scan, answer, connected
+from slicefarm.cli.batches import NAME, Batch, matching, own_name, say
+from slicefarm.cli.connecting import Json, Scan, connected
 from slicefarm.cli.flags import Rows, metadata_flag, recipe_flags, row_range, take_list, takes
 from slicefarm.cli.reports import warn
 from slicefarm.model.api import ScanStatus
@@ -19,6 +21,8 @@ from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import MAX_DEADLINE_S, series_name
 
 if TYPE_CHECKING:
+    from rich.progress import Progress
+
     from slicefarm.client import AsyncClient
 
 _TIDYING_S = 10.0
@@ -53,21 +57,17 @@ async def rerun(
     volumes: Annotated[int | None, typer.Option(help="Of a series: make no more than so many.")] = None,
     as_json: Json = False,
 ) -> None:
-    """Reconstruct a saved scan again, and wait until every slice is final. What is not given stays as it was."""
+    """Reconstruct a saved scan again, and wait until every slice is final. What is not given stays as it was.
+
+    With {name} in NAME, it takes every scan that matches a pattern, as in: rerun 'g01/rock*' '{name}-v2'
+    """
+    from slicefarm.cli.progress import progress_bars
+
     if (angles and angle_range) or (angle_units and not angles):
         raise invalid("Give either --angles, with any --angle-units, or --angle-range.")
     angles_deg = _listed_angles(angles, angle_units) if angles else None
-    chosen = None if rows is None else row_range(rows, (await client.recipe(scan)).detector.rows)
-    if angle_range:
-        from slicefarm.client.origins import name_now
-
-        made = await client.recipe(scan)
-        source = await name_now(client, made.origin.scan, made.origin.scan_id) if made.origin else None
-        original = (await client.recipe(source) if source else made).settings
-        angles_deg = even_angles(original.angles_deg, original.lost_frames, *angle_range)
     asked = Rerun(
         **recipe,
-        row_range=chosen,
         incomplete=incomplete,
         at_once=at_once,
         window=window,
@@ -78,9 +78,39 @@ async def rerun(
         flats_from=flats_from,
         metadata=metadata,
     )
-    done = await _run_again(client, scan, name, asked)
-    lost = " It is INCOMPLETE: it does without frames that never came." * done.incomplete
-    answer(as_json, done, f"All {done.final_slices:,} slices of {done.name} are final.{lost}")
+    names = await _result_names(client, scan, name)
+
+    async def run(one: str) -> None:
+        own = replace(asked, angles_deg=await _even_angles(client, one, angle_range)) if angle_range else asked
+        if rows is not None:
+            own = replace(own, row_range=row_range(rows, (await client.recipe(one)).detector.rows))
+        done = await _run_again(client, one, names[one], own, bars)
+        lost = " It is INCOMPLETE: it does without frames that never came." * done.incomplete
+        told = f"All {done.final_slices:,} slices of {done.name} are final.{lost}"
+        say(msgspec.json.encode(done).decode() if as_json else told)
+
+    with progress_bars() as bars:
+        batch = Batch(client, list(names), bars if NAME in name else None)
+        await batch.each("Scans final", run)
+    batch.end()
+
+
+async def _result_names(client: "AsyncClient", scan: str, name: str) -> dict[str, str]:
+    """A command that is run again finds its own results among the matches, and leaves them out."""
+    if NAME not in name:
+        return {scan: name}
+    names = {one: name.replace(NAME, own_name(one)) for one in await matching(client, scan)}
+    results = {result.rpartition("/")[2] for one, result in names.items() if result.rpartition("/")[2] != own_name(one)}
+    return {one: result for one, result in names.items() if own_name(one) not in results}
+
+
+async def _even_angles(client: "AsyncClient", scan: str, ends: tuple[float, float]) -> tuple[float, ...]:
+    from slicefarm.client.origins import name_now
+
+    made = await client.recipe(scan)
+    source = await name_now(client, made.origin.scan, made.origin.scan_id) if made.origin else None
+    original = (await client.recipe(source) if source else made).settings
+    return even_angles(original.angles_deg, original.lost_frames, *ends)
 
 
 @takes(recipe=recipe_flags(lists=True))
@@ -127,8 +157,8 @@ async def sweep(
     name = keep_as or f"{group}/{own_name[:50]}-sweep-{secrets.token_hex(4)}"
     try:
         asked = Rerun(**recipe, sweep=planned, incomplete=incomplete, first_projection=first)
-        done = await _run_again(client, whole, name, asked)
         with progress_bars() as bars:
+            done = await _run_again(client, whole, name, asked, bars)
             await pictures.save_scan(client, done.name, counter(bars, "Pictures"))
     finally:
         if not keep_as:
@@ -166,15 +196,14 @@ def _listed_angles(file: Path, units: str | None) -> tuple[float, ...]:
     return tuple(reading.degrees.tolist())
 
 
-async def _run_again(client: "AsyncClient", scan: str, name: str, changes: Rerun) -> ScanStatus:
+async def _run_again(client: "AsyncClient", scan: str, name: str, changes: Rerun, bars: "Progress") -> ScanStatus:
     """Like a file, a re-run has no clock: it can wait for room, and behind live scans."""
-    from slicefarm.cli.progress import follow, progress_bars, telling_of_stalls
+    from slicefarm.cli.progress import follow, telling_of_stalls
     from slicefarm.detector.submission import when_there_is_room
 
-    unhurried = msgspec.structs.replace(changes, deadline_s=MAX_DEADLINE_S)
+    unhurried = replace(changes, deadline_s=MAX_DEADLINE_S)
     accepted = await when_there_is_room(lambda: client.rerun(scan, name, unhurried))
     async with telling_of_stalls(client, accepted.name):
-        with progress_bars() as bars:
-            await follow(client, accepted.name, bars)
+        await follow(client, accepted.name, bars)
     warn((done := await client.status(accepted.name)).warnings)
     return done

@@ -1,6 +1,5 @@
 """The command that takes scans from a folder to their exports, unattended."""
 
-import contextlib
 import fnmatch
 import glob
 import hashlib
@@ -11,6 +10,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from slicefarm.cli.batches import NAME, filled
 from slicefarm.cli.connecting import Cluster, PatienceS, connected
 from slicefarm.cli.flags import metadata_flag, recipe_flags, takes
 from slicefarm.cli.reports import printable
@@ -25,7 +25,6 @@ if TYPE_CHECKING:
     from slicefarm.client import AsyncClient
     from slicefarm.detector.watching import Needs, Phase
 
-_NAME = "{name}"
 _LONGEST_NAME = MAX_NAME_LENGTH - len("~999")
 
 
@@ -41,10 +40,10 @@ class _Exports:
         if self.bits not in (8, 16, 32):
             raise invalid(f"An export has 8, 16 or 32 bits, not {self.bits}.")
         for template in self.templates:
-            if _NAME not in template:
-                raise invalid(f"--export {template} would be the same for all scans. Put {_NAME} in it.")
+            if NAME not in template:
+                raise invalid(f"--export {template} would be the same for all scans. Put {NAME} in it.")
             format_of(Path(template))
-            if self._inside(template)[:1] in [(_NAME + suffix,) for suffix in ("", ".h5", ".hdf5", ".hdf")]:
+            if self._inside(template)[:1] in [(NAME + suffix,) for suffix in ("", ".h5", ".hdf5", ".hdf")]:
                 raise invalid(f"--export {template} could be taken for a scan. Give the exports a folder of their own.")
 
     def hold(self, path: Path) -> bool:
@@ -83,7 +82,7 @@ class _Exports:
         from slicefarm.export import export_slices_async
         from slicefarm.export.draft import is_export, is_export_of
 
-        paths = [_filled(template, scan.partition("/")[2]) for template in self.templates]
+        paths = [filled(template, scan.partition("/")[2]) for template in self.templates]
         for out in map(Path, paths):
             if not is_export_of((await client.recipe(scan)).id, self.bits, out):
                 if unasked and not is_export(out):
@@ -181,19 +180,8 @@ async def _finish(client: "AsyncClient", scan: str, exports: _Exports, unasked: 
     return "\n  Warning: ".join(map(printable, lines + status.warnings))
 
 
-def _filled(template: str, name: str) -> str:
-    """The template alone chooses the format, so a name such as `pin.nxs` must not end it with a suffix."""
-    from slicefarm.export.formats import format_of
-
-    with contextlib.suppress(Problem):
-        if format_of(Path(out := template.replace(_NAME, name))) is format_of(Path(template)):
-            return out
-    has_suffix = Path(out).suffix != Path(template).suffix
-    return template.replace(_NAME, "_".join(name.rsplit(".", 1))) if has_suffix else out
-
-
 def _pattern(template: str) -> str:
-    return glob.escape(template).replace(_NAME, "*")
+    return glob.escape(template).replace(NAME, "*")
 
 
 def _name_of(path: Path, folder: Path) -> str:

@@ -58,6 +58,22 @@ async def export_slices_async(
     `numpy.s_[10:50, :, 100:400]`, and `bin` then averages cubes of that side. Of a series it writes all
     `volumes`, or a range of them.
     """
+    asked = await plan_export(client, scan, out, bits, grey_range, crop, bin, unit, volumes, ngff)
+    return await write_export(client, *asked, Path(out), on_progress)
+
+
+async def plan_export(
+    client: AsyncClient,
+    scan: str | Stack,
+    out: Path | str,
+    bits: int,
+    grey_range: GreyRange | None,
+    crop: Sequence[slice],
+    bin: int,
+    unit: Unit,
+    volumes: slice | None,
+    ngff: Ngff | None,
+) -> tuple[Request, Recipe]:
     if bits not in (8, 16, 32):
         raise invalid(f"An export has 8, 16 or 32 bits, not {bits!r}.")
     if grey_range is not None and bits == 32:
@@ -83,9 +99,16 @@ async def export_slices_async(
         stack=layers,
         ngff=ngff or "0.4",
     )
-    with drafting(Path(out), request, kind) as draft, ThreadPoolExecutor(_THREADS) as threads:
+    return request, recipe
+
+
+async def write_export(
+    client: AsyncClient, request: Request, recipe: Recipe, out: Path, on_progress: OnProgress
+) -> Metadata:
+    kind = format_of(out)
+    with drafting(out, request, kind) as draft, ThreadPoolExecutor(_THREADS) as threads:
         if isinstance(draft, Metadata):
-            return await asyncio.to_thread(unchanged, Path(out), draft, kind)
+            return await asyncio.to_thread(unchanged, out, draft, kind)
         return await _Export(client, request, recipe, kind, draft, threads, on_progress).run()
 
 

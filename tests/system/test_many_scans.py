@@ -7,7 +7,7 @@ import uuid
 import numpy as np
 import pytest
 
-from slicefarm import Client, ScanSettings
+from slicefarm import Client, Problem, ScanSettings, reconstruct
 from tests.system.commands import refusal, slicefarm, succeeds
 
 
@@ -79,3 +79,21 @@ def test_percentiles_are_those_of_the_exported_voxels_of_one_scan_or_of_all(rock
         assert grey_range(tmp_path / f"{name}-rock1.npy") == pytest.approx(wanted, rel=5e-4)
     assert "{name}" in refusal("export", f"{group}/rock*", tmp_path / "out.npy")
     assert "No scan matches" in refusal("rerun", f"{group}/sand*", "{name}-v2")
+
+
+def test_python_gives_the_bytes_of_the_commands(rocks, group):
+    wanted = made(rocks[0], "--filter", "hann", "--center", 23.5, "--skip-projections", "3-4")
+    settings = {"filter": "hann", "center": np.float64(23.5), "skip_projections": range(3, 5)}
+    assert reconstruct(os.fspath(rocks[0]), **settings).tobytes() == wanted.tobytes()
+    assert reconstruct(rocks[0], rows=slice(1, 3), **settings).tobytes() == wanted[1:3].tobytes()
+    scan = f"{group}/python"
+    with Client.from_file() as client:
+        for _ in range(2):
+            assert client.submit(rocks[0], scan, **settings).state == "complete"
+        assert client.volume(scan).tobytes() == wanted.tobytes()
+        assert client.submit(rocks[0], f"{group}/lent", center_from=scan).center == 23.5
+        with pytest.raises(Problem, match="nearest is center_from"):
+            client.submit(rocks[0], f"{group}/wrong", centre_from=scan)
+    for wrong, words in ({"filter": "han"}, "filter"), ({"rows": slice(9, 12)}, "4 rows"), ({"bin": object()}, "wrong"):
+        with pytest.raises(Problem, match=words):
+            reconstruct(rocks[0], **wrong)

@@ -100,14 +100,10 @@ class Sending:
     quiet_s: float
 
     def choices(self, flags: dict[str, Any], recipe: dict[str, Any], metadata: ScanMetadata) -> "Choices":
+        from slicefarm.detector.submitting import with_reuse
         from slicefarm.sources.files import Choices
 
-        if "center" in recipe and self.reuse.center_from:
-            raise invalid("Give only one of --center and --center-from.")
-        for kind in self.reuse.lenders:
-            if recipe.get(f"skip_{kind}"):
-                raise invalid(f"--{kind}-from skips the {kind} that its scan skips. Skip any others in a re-run.")
-        return Choices(**recipe, **flags, metadata=metadata, reused=frozenset(self.reuse.lenders))
+        return with_reuse(Choices(**recipe, **flags, metadata=metadata), self.reuse)
 
     def plan(self, choices: "Choices") -> dict[FrameKind, int]:
         numbers: dict[FrameKind, int | None] = {"projections": choices.planned, **self.references}
@@ -203,7 +199,8 @@ def submit(
     Without --center, the cluster searches for the centre.
     """
     from slicefarm.cli.progress import follow, progress_bars
-    from slicefarm.detector.submission import declared_settings, reuse_for, send_file, vet_frames
+    from slicefarm.detector.submission import declared_settings, send_file
+    from slicefarm.detector.submitting import vetted
     from slicefarm.sources.files.comparison import Guard
     from slicefarm.sources.files.growing import GrowingScan
 
@@ -226,8 +223,7 @@ def submit(
     @connected
     async def send(client: "AsyncClient") -> None:
         warn(source.settings.notes)
-        reuse = await reuse_for(client, scan, asked)
-        await vet_frames(client, source, source.packed, reuse, flags["trust_angles"])
+        reuse = await vetted(client, scan, source, asked, choices.trust_angles)
         if dry_run:
             settings = await declared_settings(client, scan, source, reuse)
             if (tail_s := await client.dry_run(scan, settings)) is None:

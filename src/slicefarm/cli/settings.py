@@ -1,6 +1,5 @@
 """Settings that come from elsewhere: a TOML file, a saved recipe, or another scan."""
 
-import difflib
 import functools
 import tomllib
 from collections.abc import Collection
@@ -10,7 +9,7 @@ from typing import Any
 import msgspec
 
 from slicefarm.model.errors import invalid
-from slicefarm.model.processing import FRAMES, SETTINGS, Changes, Numbers, given, merged, require_within
+from slicefarm.model.processing import FRAMES, SETTINGS, Changes, Numbers, given, merged, require_known, require_within
 from slicefarm.model.recipe import Recipe
 from slicefarm.net.event_loop import run_loop
 
@@ -65,9 +64,7 @@ def of_scan(scan: str, cluster: Path | str | None, without: Collection[str]) -> 
 def _named(path: Path, table: dict[str, Any], without: Collection[str]) -> dict[str, Any]:
     settings: dict[str, Any] = {}
     for key, value in table.items():
-        if (name := key.replace("-", "_")) not in SETTINGS:
-            nearest = difflib.get_close_matches(name.lower(), SETTINGS, 1, 0)[0]
-            raise invalid(f"{path} has {key[:80]!r}, which is no setting. The nearest is {nearest}.")
+        require_known([name := key.replace("-", "_")], SETTINGS, str(path))
         if name in without:
             raise invalid(f"{path} has {name}, which this command does not take.")
         if name in settings:

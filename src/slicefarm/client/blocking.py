@@ -95,6 +95,7 @@ class Client:
             self._stop_loop()
 
     open = blocking(AsyncClient.open)
+    submit = blocking(AsyncClient.submit)
     dry_run = blocking(AsyncClient.dry_run)
     put_frame = blocking(AsyncClient.put_frame)
     put_bslz4_frame = blocking(AsyncClient.put_bslz4_frame)

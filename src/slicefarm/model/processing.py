@@ -4,7 +4,8 @@ A setting is declared here and nowhere else. That makes it a field of a scan's s
 commands that reconstruct, and a part of what is recorded with results and exported frames.
 """
 
-from collections.abc import Mapping
+import difflib
+from collections.abc import Collection, Iterable, Mapping
 from typing import TYPE_CHECKING, Annotated, Any, Literal, NamedTuple, get_args
 
 import msgspec
@@ -154,6 +155,12 @@ def merged(earlier: Mapping[str, Any], later: Mapping[str, Any]) -> dict[str, An
 def share_of_rms(tolerance: float | msgspec.UnsetType | None) -> float:
     """By which rounding may change a slice, whatever its noise."""
     return USUAL_TOLERANCE if tolerance is None or tolerance is msgspec.UNSET else tolerance
+
+
+def require_known(names: Iterable[str], known: Collection[str], where: str) -> None:
+    for name in (name for name in names if name not in known):
+        nearest = difflib.get_close_matches(name[:80].lower(), known, 1, 0)[0]
+        raise invalid(f"{where} has {name[:80]!r}, which is no setting. The nearest is {nearest}.")
 
 
 def require_within(what: str, value: float, low: float, high: float) -> None:

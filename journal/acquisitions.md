@@ -53,3 +53,8 @@ If those include such a projection, it carries on under that sender's name. It n
 Bridges use a digest of what the detector calls the series: its unique id, or the first projection's id and time. A spool from before has none, so its scan takes the name that the cluster gave it.
 
 **Tests.** `tests/detector/test_two_senders.py`, `tests/store/test_acquisitions.py`, `tests/system/test_acquisitions.py` and the claims in `tests/ledger/test_merging.py`.
+
+## Reading the file once more
+
+Naming a file after all its frames took 0.69 to 0.82 s a GB in memory, since HDF5 reads in one thread at a time. Large uncompressed frames are now read beside it, by eight threads.
+That took 0.32 to 0.48 s a GB, in six runs of each in turn on 32 crowded cores. Sending reads them the same way. A file that does not fit in memory still crosses its disk twice.

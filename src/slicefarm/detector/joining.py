@@ -77,7 +77,7 @@ def acquisition_in(read: FrameReader, settings: ScanSettings, readers: int) -> s
     lit = (pixels for index in range(settings.angles) if (pixels := read("projections", index)).any())
     first = next(itertools.chain(lit, [np.zeros(0)]))
     # Backwards, so that the frames which are sent first are still in the system's cache.
-    digests = digests_of(read, frames_of(settings)[::-1], settings, readers)
+    digests = digests_of(read, frames_of(settings)[::-1], readers)
     return f"{acquisition_of(first)}-{digest_of(''.join(digests).encode())}"
 
 

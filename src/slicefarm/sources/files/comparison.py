@@ -14,7 +14,7 @@ from slicefarm.model.records import digest_of
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 from slicefarm.model.selection import runs
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.contents import READERS, listed, reading
+from slicefarm.sources.files.contents import listed, reading
 from slicefarm.sources.files.file_scan import Band, FileScan
 from slicefarm.sources.files.hdf5_writers import refusing_open_files
 from slicefarm.sources.files.opening import open_scan
@@ -28,7 +28,6 @@ CHANGED = "file_changed"
 
 _TICK_S = 2
 """Some file systems give one time to all writes that are so close."""
-_LARGE_BYTES = 1 << 20
 _MOST_BESIDE = 16
 _MOST_BANDS = 1 << 18
 """Their digests take about 100 MB."""
@@ -38,10 +37,8 @@ def digest_of_pixels(pixels: Pixels) -> str:
     return digest_of(np.ascontiguousarray(pixels).data)
 
 
-def digests_of(
-    read: Callable[[FrameKind, int], Pixels], slots: Iterable[Slot], settings: ScanSettings, readers: int
-) -> list[str]:
-    with ThreadPoolExecutor(READERS if settings.frame_bytes > _LARGE_BYTES else readers) as pool:
+def digests_of(read: Callable[[FrameKind, int], Pixels], slots: Iterable[Slot], readers: int) -> list[str]:
+    with ThreadPoolExecutor(readers) as pool:
         return list(pool.map(lambda slot: digest_of_pixels(read(*slot)), slots))
 
 
@@ -49,7 +46,7 @@ def differences(declared: ScanSettings, digests: Mapping[Slot, str], found: File
     """In words. Every frame that has a digest is read again."""
     if words := unlike(declared, found.settings, found.jitters):
         return list(words.values())
-    now = digests_of(functools.partial(read_frame, found), digests, declared, found.readers)
+    now = digests_of(functools.partial(read_frame, found), digests, found.readers)
     other = sorted(slot for slot, digest in zip(digests, now, strict=True) if digest != digests[slot])
     by_kind = {kind: [index for own, index in other if own == kind] for kind in FRAME_KINDS}
     return [f"other pixels in {kind} {runs(indexes)}" for kind, indexes in by_kind.items() if indexes]

@@ -15,6 +15,7 @@ from slicefarm.model.scan import (
 )
 from slicefarm.sources.files.contents import READERS, Frame
 from slicefarm.sources.files.hdf5_frames import read_together
+from slicefarm.sources.files.hdf5_plain import LEAST_BYTES
 from slicefarm.sources.files.pixels import convert
 from slicefarm.sources.source import Pixels
 
@@ -39,7 +40,7 @@ class FileScan:
         self.measured_deg: Sequence[float] = ()
         """The angles of a series whose steps are uneven."""
         self.packed = any(frame.stack.packed for frame in frames["projections"])
-        self.readers = READERS if self.packed else 1
+        self.readers = READERS if self.packed or settings.frame_bytes >= LEAST_BYTES else 1
         """How many threads it pays to read with."""
         self.jitters: Mapping[str, float] = {}
         """Of the stage's places, by their keys in the metadata."""

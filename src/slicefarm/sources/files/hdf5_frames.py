@@ -20,6 +20,7 @@ from slicefarm.sources.files.hdf5_axes import Axes, axes_of, time_steps_of
 from slicefarm.sources.files.hdf5_ends import missing_end, spare_places
 from slicefarm.sources.files.hdf5_facts import with_facts
 from slicefarm.sources.files.hdf5_gzip import GzipChunks
+from slicefarm.sources.files.hdf5_plain import PlainFrames
 from slicefarm.sources.files.hdf5_virtual import MAX_NESTING, Taken, resolve
 from slicefarm.sources.source import Pixels
 
@@ -43,7 +44,7 @@ class DatasetStack:
         self._chunk = self._in_order(dataset.chunks) if dataset.chunks else (1, rows, columns)
         self.packed = bool(filters) or self._chunk[2] < columns or dataset.is_virtual
         self._is_filtered, self.is_virtual = bool(filters), dataset.is_virtual
-        self._gzip = GzipChunks.of(dataset, filters)
+        self._gzip, self._plain = GzipChunks.of(dataset, filters), PlainFrames.of(dataset, filters)
 
     def read(self, index: int, rows: range) -> Pixels:
         with reading(self.path, *hdf5.FAILURES):
@@ -114,6 +115,7 @@ class DatasetStack:
         wanted |= zip(self.axes.sides, (rows, range(self.frame_shape[1])), strict=True)
         box = [wanted[axis] for axis in sorted(wanted)]
         pixels = self._gzip.read(box, self._files.unpackers) if self._gzip else None
+        pixels = self._plain.read(box) if self._plain else pixels
         if pixels is None:
             pixels = np.asarray(self._dataset[tuple(slice(side.start, side.stop) for side in box)])
         return pixels.transpose(list(wanted)).reshape(len(frames), len(rows), self.frame_shape[1])

@@ -287,10 +287,10 @@ def wide_conveyor(cores, *tasks, **recipe):
 
 @pytest.mark.parametrize(
     ("cores", "recipe", "bundles"),
-    [(2, {}, [range(3, 19), range(19, 30)]), (4, {}, []), (2, {"tilt_deg": 0.1}, []), (2, {"tolerance": 0}, [])],
+    [(2, {}, [range(3, 19), range(19, 30)]), (14, {}, []), (2, {"tilt_deg": 0.1}, []), (2, {"tolerance": 0}, [])],
 )
 def test_a_job_is_split_only_if_most_cores_get_a_bundle_and_no_margin_is_repeated(cores, recipe, bundles):
-    assert wide_conveyor(cores, (3, 30), **recipe).next_compute(Speed(1e12)).job.bundles == bundles
+    assert list(wide_conveyor(cores, (3, 30), **recipe).next_compute(Speed(1e12)).job.seats) == bundles
 
 
 def test_a_job_of_one_bundle_leaves_the_other_cores_to_later_jobs():
@@ -298,9 +298,25 @@ def test_a_job_of_one_bundle_leaves_the_other_cores_to_later_jobs():
     assert [chunk.job.task.start for chunk in iter(lambda: conveyor.next_compute(Speed(1e12)), None)] == [0, 0, 16, 16]
 
 
-@pytest.mark.parametrize(("cores", "seats"), [(1, [0] * 4), (2, [0, 1, 0, 1]), (3, [0, 1, 2, 3]), (6, [0, 1, 2, 3])])
-def test_no_seat_has_more_than_a_cores_share_of_the_bundles(cores, seats):
-    assert wide_conveyor(cores, (0, 64)).next_compute(Speed(1e12)).job.seats == seats
+@pytest.mark.parametrize(
+    ("cores", "tasks", "heights"),
+    [
+        (1, [(0, 40)], [[16, 16, 8]]),
+        (2, [(0, 64)], [[16, 16], [16, 16]]),
+        (2, [(0, 40)], [[16, 4], [16, 4]]),
+        (2, [(0, 16)], [[8], [8]]),
+        (2, [(0, 16), (16, 32), (32, 48)], [[16, 8], [16, 8]]),
+        (2, [(0, 4), (4, 40)], [[4, 16], [16, 4]]),
+        (3, [(1, 64)], [[16, 8], [16, 7], [16]]),
+    ],
+)
+def test_no_core_has_more_than_its_share_of_the_rows(cores, tasks, heights):
+    conveyor = wide_conveyor(cores, *tasks)
+    while conveyor.next_compute(Speed(1e12)):
+        pass
+    seats = {rows: seat for job in conveyor.jobs.values() for rows, seat in job.seats.items()}
+    assert [row for rows in seats for row in rows] == list(range(tasks[0][0], tasks[-1][1]))
+    assert [[len(rows) for rows in seats if seats[rows] == seat] for seat in range(cores)] == heights
 
 
 def test_cores_close_different_bundles():

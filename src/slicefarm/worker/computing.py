@@ -96,7 +96,7 @@ class Computer:
         self._threads = stack.enter_context(Threads(cores))
         self._burners = stack.enter_context(ThreadPoolExecutor(cores))
         self._pool = stack.enter_context(ThreadPoolExecutor(cores))
-        self._team_turns, self._seats = _Turns(self._pool), [_Turns(self._pool) for _ in range(2 * cores)]
+        self._team_turns, self._seats = _Turns(self._pool), [_Turns(self._pool) for _ in range(cores)]
         self._pieces: WeakKeyDictionary[Job[Pixels], list[_Piece]] = WeakKeyDictionary()
         self.speed = Speed(math.inf, self._cap)
 
@@ -181,11 +181,11 @@ class Computer:
         return piece.sums, row - piece.rows.start
 
     def _new_pieces(self, job: Job[Pixels]) -> list[_Piece]:
-        if job.bundles and self._forks:
+        if job.seats and self._forks:
             self._threads.memory.lend()
         own = [
             _Piece(rows, self._seats[seat], True, self._forks[seat] if self._forks else None)
-            for rows, seat in zip(job.bundles, job.seats, strict=True)
+            for rows, seat in job.seats.items()
         ]
         return own or [_Piece(job.task.rows, self._team_turns)]
 

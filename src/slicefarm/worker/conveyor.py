@@ -181,13 +181,13 @@ class Conveyor(Generic[Pixels]):
         """Chunks must be added in the order in which they are handed out."""
         for job in self.jobs.values():
             coming = job.order[(start := job.position + job.computing) : start + job.chunk_angles]
-            if job.bundles and job.computing > job.chunk_angles:  # Other jobs can use the other cores.
+            if job.seats and job.computing > job.chunk_angles:  # Other jobs can use the other cores.
                 continue
             if coming and coming[0][1] in job.staged and job.computable:
                 if not start:
                     seat_bundles(job, self.jobs.values(), self._settings)
                 affordable = int(_LONGEST_STEP_S / speed.adding_s(job.as_summed, len(job.task.rows), 1))
-                if not job.bundles:
+                if not job.seats:
                     affordable = min(affordable, max(LEAST_CHUNK_ANGLES, _CHUNK_BYTES // job.band_bytes))
                 elif not self._settings.gups:  # Each bundle pays the interpreter for each step.
                     affordable = max(affordable, _USUAL_CHUNK_ANGLES)

@@ -98,9 +98,9 @@ def take_memory_back(forks: Sequence[Fork]) -> None:
 
 @contextlib.contextmanager
 def forks_for(cores: int, reserve_bytes: int, allowed_bytes: float) -> Iterator[list[Fork]]:
-    """One for each seat. One core gains nothing by them, and in little memory they would take that of the sums."""
-    count = 2 * cores if cores > 1 and may_map_files() and allowed_bytes > cores * _LEAST_BYTES_A_CORE else 0
-    forks = [Fork(reserve_bytes // cores * (seat < cores)) for seat in range(count)]
+    """One for each core. One core gains nothing by them, and in little memory they would take that of the sums."""
+    count = cores if cores > 1 and may_map_files() and allowed_bytes > cores * _LEAST_BYTES_A_CORE else 0
+    forks = [Fork(reserve_bytes // cores) for _ in range(count)]
     try:
         yield forks
     finally:

@@ -74,10 +74,8 @@ class Job(Generic[Pixels]):
     has_memory: bool = False
     has_strayed: bool = False
     has_begun_again: bool = False
-    bundles: Sequence[range] = ()
-    """If there are any, each of these runs of its rows is summed by itself, on one core."""
-    seats: Sequence[int] = ()
-    """For each bundle. Those with the same seat share a process, and so take turns."""
+    seats: dict[range, int] = field(default_factory=dict)
+    """If there are any, each of these runs of its rows is summed by itself, on the core that has that seat."""
 
     def __post_init__(self) -> None:
         self.choose_method()
@@ -114,15 +112,14 @@ class Job(Generic[Pixels]):
         return not self.in_sectors or bool(self.scan.sweep) or can_go_on(begun, known)
 
     @property
-    def possible_bundles(self) -> list[range]:
-        """Margins would be computed again for each."""
-        rows = self.task.rows if self.in_sectors and not (self.scan.sweep or self.settings.margin_rows) else range(0)
-        return [rows[start : start + BUNDLE] for start in range(0, len(rows), BUNDLE)]
+    def can_be_split(self) -> bool:
+        """Margins would be computed again for each run of its rows."""
+        return self.in_sectors and not (self.scan.sweep or self.settings.margin_rows)
 
     def seat_of(self, row: int) -> object:
         """Rows with the same one may have to wait for each other when they are closed."""
-        bundle = (row - self.task.start) // BUNDLE
-        return self.seats[bundle] if self.bundles else (self, bundle)
+        seats = (seat for rows, seat in self.seats.items() if row in rows)
+        return next(seats, (self, (row - self.task.start) // BUNDLE))
 
     def coming(self, count: int) -> list[int]:
         """The positions of the next frames to be added."""

@@ -73,7 +73,7 @@ _FIRST_CALIBRATIONS_S, _CALIBRATE_EVERY_S = (1, 2, 4, 8), 30
 _CALIBRATION_BYTES = 100e6
 """Beside a scan's sums, it takes this from what is set aside for returning."""
 _MOST_ERROR_LENGTH = 300
-_FORKS_RESERVE = 1 / 3
+_FORKS_RESERVE = 2 / 3
 
 
 class _Stored(NamedTuple):
@@ -173,7 +173,7 @@ class _Worker:
 
         def next_chunk() -> ComputeChunk[Pixels] | None:
             """A step waits behind each that runs, so the cores never wait for the event loop."""
-            cores = sum(min(self._cores, len(chunk.job.bundles) or self._cores) for chunk in adding.running.values())
+            cores = sum(min(self._cores, len(chunk.job.seats) or self._cores) for chunk in adding.running.values())
             return conveyor.next_compute(self._computer.speed) if cores < 2 * self._cores else None
 
         def next_fetch() -> FetchChunk[Pixels] | None:

@@ -1,24 +1,37 @@
-"""Which of a worker's cores sum which bundles. Pure."""
+"""Which of a worker's cores sum which rows. Pure."""
 
+import math
 from collections import Counter
 from collections.abc import Collection
 from typing import Any
 
 from slicefarm.model.config import WorkerSettings
+from slicefarm.model.sectors import BUNDLE
 from slicefarm.worker.job import Job
+
+_STEP_ROWS = 4
+"""A row costs half as much again in a bundle of so few, and over twice as much alone."""
 
 
 def seat_bundles(job: Job[Any], jobs: Collection[Job[Any]], settings: WorkerSettings) -> None:
-    """If there are bundles for most cores. A cap on updates holds for all cores, so it keeps them in a team.
+    """If there are rows for most cores. A cap on updates holds for all cores, so it keeps them in a team.
 
-    Each core has a seat, and a spare one for what does not divide evenly. So no seat has more than a core's share.
+    Each core has a seat, which gets an even share of the rows of all jobs, in bundles that are as large as can be.
     """
-    cores, others = settings.cores or 1, [each for each in jobs if each is not job]
-    bundles = sum(len(each.possible_bundles) for each in jobs if not each.summed)
-    job.bundles = job.possible_bundles * (cores == 1 or (2 * bundles > cores and not settings.gups))
-    taken, seats = Counter(seat for each in others if not each.summed for seat in each.seats), list[int]()
-    for _ in job.bundles:
-        spare = cores > 1 and min(taken[seat] for seat in range(cores)) >= max(1, bundles // cores)
-        seats.append(min(range(cores * (1 + spare)), key=taken.__getitem__))
-        taken[seats[-1]] += 1
-    job.seats = seats
+    cores, unsummed = settings.cores or 1, [each for each in jobs if each.can_be_split and not each.summed]
+    steps = sum(_steps(each.task.rows) for each in unsummed)
+    is_split = job.can_be_split and (cores == 1 or (2 * steps > cores and not settings.gups))
+    job.seats, taken = {}, Counter[int]()
+    for rows, seat in (pair for each in unsummed for pair in each.seats.items()):
+        taken[seat] += _steps(rows)
+    rest = job.task.rows if is_split else range(0)
+    while rest:
+        seat = min(range(cores), key=taken.__getitem__)
+        room = max(1, math.ceil(steps / cores) - taken[seat])
+        rows = rest[: min(BUNDLE, room * _STEP_ROWS)]
+        job.seats[rows], rest = seat, rest[len(rows) :]
+        taken[seat] += _steps(rows)
+
+
+def _steps(rows: range) -> int:
+    return math.ceil(len(rows) / _STEP_ROWS)

@@ -73,17 +73,24 @@ TARGET static Floats convolve_finely(const float *middle, int stride, const floa
     return load(halves);
 }
 
+/* Across a strip, whose cells have so many floats that each fills whole vectors. */
+INLINE void convolve_cells(const float *line, const int floats, const float *taps, const int reach, Floats *to) {
+    const int each = floats / LANES, held = held_lines(reach);
+    _Pragma("GCC unroll 1") for (int at = 0; at < PATCH / OUTPUTS * each; at++) {
+        const int v = at / each * each * OUTPUTS + at % each;
+        convolve(line + v * LANES, floats, taps, reach, to + v * held, each * held);
+    }
+}
+
 /* One line of a strip. Each of its vectors goes to a column of its own. */
 INLINE void filter_across(const Flattening *task, const float *line, bool finely, Floats *to, const int reach) {
-    enum { WIDEST = 2 * BUNDLE, EACH = WIDEST / LANES };
     const int floats = 2 * task->sheet.rows, vectors = PATCH * floats / LANES, held = held_lines(reach);
     if (finely)
         for (int v = 0; v < vectors; v++) to[v * held] = convolve_finely(line + v * LANES, floats, task->taps, reach);
-    else if (floats == WIDEST)
-        _Pragma("GCC unroll 1") for (int at = 0; at < PATCH / OUTPUTS * EACH; at++) {
-            const int v = at / EACH * EACH * OUTPUTS + at % EACH;
-            convolve(line + v * LANES, WIDEST, task->taps, reach, to + v * held, EACH * held);
-        }
+    else if (floats == 2 * BUNDLE)
+        convolve_cells(line, 2 * BUNDLE, task->taps, reach, to);
+    else if (floats == BUNDLE)
+        convolve_cells(line, BUNDLE, task->taps, reach, to);
     else
         for (int v = 0; v < vectors; v += 2) convolve_pair(line + v * LANES, floats, task->taps, reach, to + v * held, held);
 }

@@ -38,8 +38,9 @@ INLINE void add_bunch(const Bunch *bunch, const Bunch *later, const int rows, co
     }
 }
 
-/* For as many of a sample's rows at once as the `Type` holds. */
-#define MAKE_SAMPLE(Type)                                                                                  \
+/* For as many of a sample's rows at once as there are `lanes`. */
+#define MAKE_SAMPLE(lanes)                                                                                 \
+    typedef float Type __attribute__((vector_size(lanes * sizeof(float)), aligned(sizeof(float)), may_alias)); \
     UNROLLED for (size_t re = 0, count = rows * sizeof(float) / sizeof(Type), im = count; re < count; re++, im++) { \
         Type x = {0}, y = {0};                                                                             \
         if (own) x = ((const Type *)own)[re], y = ((const Type *)own)[im];                                 \
@@ -73,7 +74,6 @@ INLINE Source source_of(const Spreading *task, size_t angle, int side, const int
 
 /* Returns where the sample is. */
 INLINE const float *take_sample(const Source *source, size_t sample, float *restrict to, const int rows) {
-    typedef Floats __attribute__((aligned(sizeof(float)), may_alias)) Unaligned;
     const size_t at = sample * 2 * rows;
     const float *own = source->spectrum ? source->spectrum + at : NULL;
     Complex factor = source->factors ? source->factors[sample] : (Complex){1, 0};
@@ -85,9 +85,13 @@ INLINE const float *take_sample(const Source *source, size_t sample, float *rest
     }
     factor.im *= source->side;
     if (rows >= LANES) {
-        MAKE_SAMPLE(Unaligned)
+        MAKE_SAMPLE(LANES)
+    } else if (rows == 8) {
+        MAKE_SAMPLE(8)
+    } else if (rows == 4) {
+        MAKE_SAMPLE(4)
     } else {
-        MAKE_SAMPLE(float)
+        MAKE_SAMPLE(1)
     }
     return to;
 }

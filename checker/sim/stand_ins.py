@@ -70,9 +70,9 @@ def _install_in_nodes() -> None:
         kernel.thread.compute(frames.size / kernel.process.machine.samples_per_s)
         real_add(self, kind, frames, measured_deg)
 
-    def close(self: LocalSums, index: int, center: float) -> Any:
+    def close(self: LocalSums, index: int, center: float, alone: bool = False) -> Any:
         kernel.thread.compute(_CLOSING_ANGLES * 2 * abs(center) / kernel.process.machine.samples_per_s)
-        return real_close(self, index, center)
+        return real_close(self, index, center, alone)
 
     def probe(self: Computer) -> float:
         return self._cores * kernel.process.machine.samples_per_s / kernel.process.machine.slowness

@@ -241,6 +241,21 @@ def with_closing_flats_last(settings, frames):
     return sums
 
 
+@pytest.mark.parametrize(
+    "recipe",
+    [{"center_guess": 255.5}, {}, {"center_guess": 255.5, "tilt_deg": 0.3}, PHASE | {"paganin": 800}],
+    ids=str,
+)
+def test_a_row_that_closes_alone_has_the_same_bytes_and_does_not_wait_for_its_bundle(recipe):
+    phantom, frames = small(rows=7, off_middle=3.3)
+    together, apart = (with_closing_flats_last(phantom.settings(**ORDINARY, **recipe), frames) for _ in range(2))
+    before = [len(apart.sectors(row)) for row in range(7)]
+    alone = apart.close(2, alone=True).chunks
+    assert [row for row in range(7) if len(apart.sectors(row)) > before[row]] == [2]
+    expected = [together.close(row).chunks for row in range(7)]
+    assert alone == expected[2] and [apart.close(row, alone=row == 5).chunks for row in range(7)] == expected
+
+
 EXACT = {
     "no tolerance": ({}, {"tolerance": 0, "skip_projections": (0, 7, 8, 199)}),
     "golden angles": ({"angles_deg": GOLDEN}, {"remove_zingers": True}),

@@ -7,6 +7,7 @@ import types
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from slicefarm.blobs.bands import pack_frame
 from slicefarm.model.messages.work import Task
@@ -17,6 +18,7 @@ from slicefarm.worker.job import Job
 from slicefarm.worker.known_scan import KnownScan
 from tests.bands import cut_band
 from tests.coordinator.stage import settings
+from tests.worker.workshop import Acquisition, Workshop, declared
 
 BAND = cut_band(pack_frame("a", np.ones((8, 32), np.uint16).tobytes(), (32, 2)), range(8))
 
@@ -81,3 +83,15 @@ async def test_large_steps_raise_the_speed_however_quick_they_are(monkeypatch):
 async def test_a_step_that_is_too_short_for_the_clock_leaves_the_speed_alone(monkeypatch):
     before, after = await speeds_after_steps(monkeypatch, [0], frames=1000)
     assert after == before
+
+
+@pytest.mark.parametrize(("awaited", "corrected"), [({5}, [5]), ({5, 6}, list(range(8))), (set(), list(range(8)))])
+async def test_a_lone_awaited_row_closes_ahead_of_its_bundle(monkeypatch, awaited, corrected):
+    made = Acquisition(declared(8, remove_rings=True))
+    with Workshop(made) as shop:
+        monkeypatch.setattr(shop, "_close", lambda: False)
+        await shop.take(range(made.settings.frames))
+        (job,), computer = shop.conveyor.jobs.values(), shop.computer
+        job.scan.awaited, before = awaited, len(computer.sectors(job, 0))
+        assert computer.final_slice(job, 5).pixels.image.tobytes() == made.reconstructed()[5]
+        assert [row for row in range(8) if len(computer.sectors(job, row)) > before] == corrected

@@ -171,9 +171,14 @@ class Sums:
         part, row = self._places[index]
         return part.needs_exact_pass(row) if isinstance(part, SectorSum) else row in part.hopeless_rows()
 
-    def close(self, index: int) -> Closed | None:
-        """None if these sums cannot give that slice. It has no chunks unless it was summed in sectors."""
+    def close(self, index: int, alone: bool = False) -> Closed | None:
+        """None if these sums cannot give that slice. It has no chunks unless it was summed in sectors.
+
+        `alone`, it does not wait for the late corrections of other rows, which makes those a little later.
+        """
         part, row = self._places.get(index, (None, 0))
+        if alone and isinstance(part, SectorSum):
+            part.hurry(row)
         if isinstance(part, RunningSum):
             return None if row in part.hopeless_rows() else Closed(part.final(row), [])
         return part.close(row) if part else None

@@ -134,9 +134,13 @@ class Computer:
         return fork.closing if (fork := self._piece(job, row).fork) else contextlib.nullcontext()
 
     def final_slice(self, job: Job[Pixels], row: int) -> Finished | None:
-        """Once the job is summed. None if the row needs another pass."""
+        """Once the job is summed. None if the row needs another pass.
+
+        A row that a reader awaits goes ahead of its bundle. Several are quicker together.
+        """
         sums, index = self._place(job, row)
-        finished = sums.close(index, job.scan.settings.known_center)
+        alone = job.scan.awaited.intersection(self._piece(job, row).rows) == {row}
+        finished = sums.close(index, job.scan.settings.known_center, alone)
         if sums.has_strayed:
             job.has_strayed = True
         return finished

@@ -133,8 +133,8 @@ class ForkedSums:
     def sectors(self, index: int) -> list[KeptSector]:
         return list(map(self._file.read, self._sectors[index]))
 
-    def close(self, index: int, center: float) -> Finished | None:
-        self.has_strayed, self._flaws[index], places, digest = self._call("close", index, center)
+    def close(self, index: int, center: float, alone: bool) -> Finished | None:
+        self.has_strayed, self._flaws[index], places, digest = self._call("close", index, center, alone)
         if places is None:
             return None
         outlet, read = self._fork.outlet, self._file.read
@@ -184,9 +184,9 @@ class _Served:
         self._told = [list(map(self._file.place_of, self._sums.sectors(index))) for index in range(self._count)]
         return self._sums.shown, None if self._told == before else self._told
 
-    def close(self, index: int, center: float) -> tuple[bool, Flaws, _Places | list[range] | None, str]:
+    def close(self, index: int, *how: Any) -> tuple[bool, Flaws, _Places | list[range] | None, str]:
         self._latest.clear()
-        if not (finished := self._sums.close(index, center)):
+        if not (finished := self._sums.close(index, *how)):
             return self._sums.has_strayed, Flaws(), None, ""
         self._latest[self, index] = finished
         return False, self._sums.flaws(index), self._hand_over(finished.chunks), finished.digest

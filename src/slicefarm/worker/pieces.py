@@ -63,10 +63,10 @@ class LocalSums:
     def sectors(self, index: int) -> list[KeptSector]:
         return self._sums.sectors(index)
 
-    def close(self, index: int, center: float) -> Finished | None:
+    def close(self, index: int, center: float, alone: bool = False) -> Finished | None:
         """None if the row needs another pass."""
         self._sums.take_center(center)
-        if not (closed := self._sums.close(index)):
+        if not (closed := self._sums.close(index, alone)):
             return None
         image, step = closed.final
         digest = slice_digest(image) if closed.chunks else ""

@@ -4,6 +4,7 @@ A wrong forecast costs only bytes or time: the closed slice shows whether the to
 Energies are mean squares over all the slice's pixels, with one value for each row of a bundle.
 """
 
+import copy
 import math
 
 import numpy as np
@@ -35,6 +36,12 @@ class Budget:
         self._outer, self._outer_patches = np.zeros(rows), 0
         self.inner, self.coded, self.spent = np.zeros((3, rows))
         """The energy near the origin, the most in all that a step was chosen for, and the squared change so far."""
+
+    def part(self, rows: slice) -> "Budget":
+        """A copy for some of the rows."""
+        part = copy.copy(self)
+        vars(part).update((name, a[..., rows].copy()) for name, a in vars(self).items() if isinstance(a, np.ndarray))
+        return part
 
     def forecast(self, spectra: np.ndarray) -> None:
         """From the lowest samples of the rays so far."""

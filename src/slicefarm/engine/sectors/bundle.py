@@ -6,6 +6,7 @@ Before `fourier-10` the other cells had a narrower kernel, which wraps ghosts of
 """
 
 import contextlib
+import copy
 import functools
 import itertools
 import threading
@@ -141,6 +142,16 @@ class Bundle:
             if len(own := rays[plan.sides[rays] != -side]):
                 schedule = Schedule(plan, own, plan.samples, self._of_rays.reach, [len(plan.sides)])
                 self._sheets.append(self._sheet_of_rays(schedule, side))
+
+    def alone(self, row: int) -> "Bundle":
+        """After the last cut, a copy of one of its rows. It closes to the same bytes, and far sooner than all would."""
+        one, own = copy.copy(self), slice(row, row + 1)
+        one.sums, one._rows = slice(self.sums.start + row, self.sums.start + row + 1), 1
+        responses, shares = (table[own] if len(table) > 1 else table for table in self.tables)
+        one.tables, one.budget, one._steps = (responses, shares), self.budget.part(own), self._steps[own]
+        one._kept = self._kept[:][..., own].copy() if self._shifts else NONE
+        one.sectors, one.closing = [self.sectors[row].copy()], threading.Lock()
+        return one
 
     def close_core(self, shift: float, mixes: Iterable[Mix] = ()) -> None:
         """Codes the low frequencies of the rays and of any late lines, moved to their true centre."""

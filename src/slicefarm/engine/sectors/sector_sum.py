@@ -63,6 +63,8 @@ class SectorSum(Summing):
         """Projections that wait for later angles, and those that may be added again."""
         self._noise, self._levels = Noise(), NONE
         self._bundles: list[Bundle] = []
+        self._alone: dict[int, Bundle] = {}
+        """Rows that were closed ahead of their bundles."""
         self._corrections: Corrections | None = None
         if self._shifts or self._late_flats or settings.remove_rings:
             wobble = Wobble(settings) if self._decay and self._late_flats else None
@@ -108,6 +110,14 @@ class SectorSum(Summing):
         if not self._bundles or self._hopeless[row]:
             return []
         return (bundle := self._bundle_of(row)).sectors[row - bundle.sums.start].copy()
+
+    def hurry(self, row: int) -> None:
+        """Once all frames and the centre are in, it makes the late corrections of this row alone."""
+        if self._corrections and not self.is_hopeless:
+            with (bundle := self._bundle_of(row)).closing:
+                if row not in self._closings and len(bundle.sectors) > 1:
+                    self._close(alone := bundle.alone(row - bundle.sums.start))
+                    self._alone[row] = alone
 
     def needs_exact_pass(self, row: int) -> bool:
         """Once all frames and the centre are in. It makes the late corrections of the row's bundle."""
@@ -288,4 +298,4 @@ class SectorSum(Summing):
 
     def _bundle_of(self, row: int) -> Bundle:
         self._check_row(row)
-        return next(bundle for bundle in self._bundles if row < bundle.sums.stop)
+        return self._alone.get(row) or next(bundle for bundle in self._bundles if row < bundle.sums.stop)

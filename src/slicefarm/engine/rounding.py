@@ -18,9 +18,13 @@ _MOST_STEPS = 1 << 21
 """Beyond this a step is hardly coarser than float32's own."""
 _ROUGH, _FINEST_SHARE = 1e-2, 0.1
 """A slice whose noise is less than the first, as a share of its RMS, uses that much less of its tolerance. So the
-default is lost in the noise, a hundred times over, or else it is below the engine's own error."""
+usual one is lost in the noise, a hundred times over, or else it is below the engine's own error."""
 _OF_THE_NOISE, _LEAST_SHARE = 1 / 40, 0.01
-"""The default changes a slice by at most this share of its photon noise, if that is known and is not next to none."""
+"""The usual tolerance changes a slice by at most this share of a noise that limits it, unless that is next to none."""
+OF_FOLLOWED_NOISE, _WITH_LATE_ERRORS = 1 / 30, 0.046
+"""Of the noise that a scan without a tolerance follows. A 20th is promised, but the noise is only an estimate."""
+_LATE_MARGIN = 1.25
+"""On the late corrections' error, where the slice's RMS sets the bound."""
 _PIXELS_A_SAMPLE, _MOST_SAMPLES = 8, 1000
 _MARGIN = 0.999
 """The bounds hold even for somebody who checks them in single precision."""
@@ -48,31 +52,31 @@ class Coded(NamedTuple):
     """That of what was coded."""
     again: Callable[[], object]
     """Decodes it once more."""
+    late: float = 0
+    """The RMS error of its late corrections."""
 
 
-def rounded(image: NDArray[np.float32], tolerance: float, coded: Coded | None = None, noise: float = 0) -> Rounded:
+def rounded(
+    image: NDArray[np.float32], tolerance: float, coded: Coded | None = None, noise: float = 0, followed: float = 0
+) -> Rounded:
     """With the coarsest step whose measured change keeps both bounds, or else not at all.
 
-    A `coded` image is rounded in place. If too little of its tolerance is left, that is taken of the RMS that was
-    coded, of which much has then cancelled in the slice. The RMS of its photon `noise` may ask for a finer step, but
-    never leaves it unrounded, since that would cost a row its sectors.
+    A `coded` image is rounded in place. The RMS of its photon `noise` may ask for a finer step than the tolerance,
+    and that of a `followed` noise may allow a coarser one.
     """
     if not tolerance:
         return Rounded(image, 0)
     image = np.ascontiguousarray(image, np.float32)
     if not 0 < (rms := math.sqrt((coded.squares if coded else _native.sum_of_squares(image)) / image.size)) < math.inf:
         return Rounded(image, 0)
-    allowed = allowed_change(tolerance, rms, roughness := noise_of(image))
-    if coded and (spent := coded.spent):
-        earlier = _SPENT_MARGIN * (spent * spent + _FLOAT_ERROR * _FLOAT_ERROR * rms * rms)
-        if earlier > _MOST_SPENT * allowed * allowed:
-            allowed = allowed_change(tolerance, max(rms, min(coded.rms, 1.2 * spent / tolerance)), roughness)
-        allowed = math.sqrt(max(0, allowed * allowed - earlier))
-    quiet = change_lost_in(noise, tolerance, rms)
-    quiet = math.sqrt(max(quiet * quiet - coded.spent * coded.spent, quiet * quiet / 4)) if coded else quiet
-    if quiet < allowed:
-        finest = max(float(image.max()), -float(image.min())) / (_MARGIN * _STEPS[-1] * _MOST_STEPS)
-        allowed = min(allowed, max(quiet, finest))
+    spent, late = (coded.spent, coded.late) if coded else (0, 0)
+    earlier = _SPENT_MARGIN * (spent * spent + _FLOAT_ERROR * _FLOAT_ERROR * rms * rms) if spent else 0
+    allowed = _left_of_tolerance(image, tolerance, rms, coded, earlier, noise)
+    if followed:
+        # Late corrections then count against either bound.
+        of_rms = _left(tolerance * rms, earlier + _LATE_MARGIN * _LATE_MARGIN * late * late)
+        wanted = max(_left(OF_FOLLOWED_NOISE * followed, earlier), OF_FOLLOWED_NOISE * followed / 2)
+        allowed = max(min(allowed, of_rms), min(wanted, _left(_WITH_LATE_ERRORS * followed, earlier + late * late)))
     result = image if coded else np.empty_like(image)
     for factor in _STEPS:
         if not _SMALLEST_STEP < factor * allowed < _LARGEST_STEP:
@@ -86,6 +90,31 @@ def rounded(image: NDArray[np.float32], tolerance: float, coded: Coded | None = 
         if not most_steps < _MOST_STEPS:
             break
     return Rounded(image, 0)
+
+
+def _left_of_tolerance(
+    image: NDArray[np.float32], tolerance: float, rms: float, coded: Coded | None, earlier: float, noise: float
+) -> float:
+    """If too little is left, it is taken of the RMS that was coded, of which much has then cancelled in the slice.
+
+    The `noise` never leaves a slice unrounded, since that would cost a row its sectors.
+    """
+    allowed = allowed_change(tolerance, rms, roughness := noise_of(image))
+    if coded and coded.spent:
+        if earlier > _MOST_SPENT * allowed * allowed:
+            allowed = allowed_change(tolerance, max(rms, min(coded.rms, 1.2 * coded.spent / tolerance)), roughness)
+        allowed = _left(allowed, earlier)
+    quiet = change_lost_in(noise, tolerance, rms)
+    quiet = math.sqrt(max(quiet * quiet - coded.spent * coded.spent, quiet * quiet / 4)) if coded else quiet
+    if quiet < allowed:
+        finest = max(float(image.max()), -float(image.min())) / (_MARGIN * _STEPS[-1] * _MOST_STEPS)
+        allowed = min(allowed, max(quiet, finest))
+    return allowed
+
+
+def _left(change: float, squared: float) -> float:
+    """Of an RMS change, after others with this mean square."""
+    return math.sqrt(max(0, change * change - squared))
 
 
 def change_lost_in(noise: float, tolerance: float, rms: float) -> float:

@@ -17,7 +17,7 @@ from slicefarm.engine.plan import Plan, plan_for
 from slicefarm.engine.ramp import response
 from slicefarm.engine.rings import PARTS, SPLITS, Stripes, exp
 from slicefarm.engine.rounding import Rounded, rounded
-from slicefarm.engine.sectors.noise import Noise, rounds_by_noise
+from slicefarm.engine.sectors.noise import Noise, limits_rounding
 from slicefarm.engine.summing import LateLines, Summing, View, equal_runs
 from slicefarm.engine.sums_memory import aligned
 from slicefarm.engine.threads import Threads
@@ -26,10 +26,13 @@ from slicefarm.engine.verdicts import GOOD, READING
 from slicefarm.model import sectors
 from slicefarm.model.engines import AsIn08
 from slicefarm.model.errors import invalid
+from slicefarm.model.noise import follows_noise
 from slicefarm.model.scan import ScanSettings
 
 PASS_PIXELS = 1 << 22
 """Projections are filtered and summed in passes of about this many pixels, which bounds the scratch memory."""
+_LATER = 64
+"""So many projections show how the light changes during the scan."""
 
 
 def sum_bytes(settings: ScanSettings, rows: int) -> int:
@@ -49,14 +52,13 @@ class RunningSum(Summing):
         self._late_flats *= sectors.has_linear_flats(settings)
         floats = floats_per_sum(self._settings.slice_columns)
         self._sums = threads.memory.zeros(self._count * floats).reshape(self._count, floats)
-        self._noise = Noise() if rounds_by_noise(self._settings) else None
-        self._noise_rms = np.zeros(self._count)
+        own, later = self._settings, np.arange(_LATER) * (self._settings.angles - 1) // (_LATER - 1)
+        self._noise = Noise(own, later) if follows_noise(own) or limits_rounding(own) else None
+        self._noise_rms = np.zeros((2, self._count))
+        """That which limits the rounding, and that which it follows."""
 
     def _arrange(self, views: list[View], flats: np.ndarray) -> list[Plan]:
         settings, columns = self._settings, self._settings.columns
-        if self._noise:
-            good = self._verdicts["flats"] == GOOD
-            self._noise.watch_flats(flats[:, self._own], self._deciding.part(self._own), good)
         self._plans: list[Plan] = []
         self._off_middle: list[tuple[slice, Drift, UnseenRays | None, np.ndarray]] = []
         """Sums of one centre and one span, with what watches them and their filter's response."""
@@ -80,6 +82,12 @@ class RunningSum(Summing):
         self._change = None
         if self._off_middle and (change := self._band_change):
             self._change = BeamChange.of(self._of_sums(change.factors), change.shares)
+        if self._noise:
+            verdicts = self._verdicts
+            if self._late_flats and not self._defers_flats:
+                _, _, verdicts, _, flats = self._calibration(settings.closing_flats or 0)
+            self._noise.watch_flats(flats[:, self._own], self._deciding.part(self._own), verdicts["flats"] == GOOD)
+            self._noise.watch_views(views, [not plan.unpaired.any() for plan in self._plans])
         return self._plans
 
     def slice(self, row: int) -> np.ndarray:
@@ -94,7 +102,7 @@ class RunningSum(Summing):
         """The slice with its step, once every frame is in."""
         if row in self.hopeless_rows():
             raise invalid(f"The closing flats change too much of row {row}. Sum it again, with all flats first.")
-        return rounded(self._invert(row), self._settings.rms_tolerance, noise=float(self._noise_rms[row]))
+        return rounded(self._invert(row), self._settings.rms_tolerance, None, *self._noise_rms[:, row].tolist())
 
     def preview(self, row: int) -> tuple[np.ndarray, int]:
         """The slice so far, unrounded, and the number of projections in it."""
@@ -140,8 +148,9 @@ class RunningSum(Summing):
         self._finish_off_middle(field)
         if self._noise:
             weights = [math.fsum(plan.weights * plan.weights) for plan in self._plans]
-            levels = self._noise.levels(self._screen.good, self._settings, 1, self._decay)
-            self._noise_rms = np.sqrt(levels[1] * weights) * self._resampler.scale
+            levels = self._noise.levels(good := self._screen.good, 1, self._decay) * weights
+            both = levels[1] * limits_rounding(self._settings), self._noise.to_follow(levels, good)
+            self._noise_rms = np.sqrt(both) * self._resampler.scale
 
     def _projections_of(self, late: LateLines) -> Iterator[Lines]:
         """The shares are evenly spaced, so each projection is the one before it times a fixed line."""

@@ -13,6 +13,8 @@ from slicefarm.engine.sectors.noise import binned_power
 
 _RESIDUAL_SHARE, _OTHERS_SHARE = 1 / 90, 1 / 33
 """Of the noise: for the rounding of late lines, and for the errors below. Together they are under a 30th."""
+_OTHERS_SHARES_IF_FOLLOWED = np.array([[1 / 28], [1 / 16]])
+"""Where rounding follows the noise, the two share one bound. The pixels' rounding then takes what these leave."""
 _BIN_GAIN = 12
 """Binning by 16 lessens white errors by more than this."""
 _SLIGHT_SHARE = 1 / 50
@@ -63,8 +65,14 @@ def are_faint(plan: Plan, spectra: np.ndarray, noise: np.ndarray, radius: float)
     return np.asarray(np.sqrt(_DECODER_SHARE**2 * outside_core + ripple) <= _RESIDUAL_SHARE * noise[0])
 
 
-def are_within(errors: np.ndarray, noise: np.ndarray) -> np.ndarray:
-    return np.asarray((errors <= _OTHERS_SHARE * noise).all(axis=0))
+def are_within(errors: np.ndarray, noise: np.ndarray, is_followed: bool) -> np.ndarray:
+    return np.asarray((errors <= (_OTHERS_SHARES_IF_FOLLOWED if is_followed else _OTHERS_SHARE) * noise).all(axis=0))
+
+
+def squared_in_all(errors: np.ndarray, noise: np.ndarray, has_lines: bool) -> np.ndarray:
+    """With the rounding of any late lines, and what `are_faint` lets pass."""
+    of_lines = np.square(residual_changes(errors, noise)[1]) + np.square(_RESIDUAL_SHARE * noise[0])
+    return np.asarray(np.square(errors[0]) + has_lines * of_lines)
 
 
 def of_shift(shift: float, angles: int, lines: np.ndarray, spent: budget.Budget, is_moved: bool) -> np.ndarray:

@@ -10,10 +10,10 @@ import math
 import numpy as np
 
 from slicefarm.engine.plan import Plan
-from slicefarm.engine.rounding import allowed_change, change_lost_in
+from slicefarm.engine.rounding import OF_FOLLOWED_NOISE, allowed_change, change_lost_in
 from slicefarm.engine.sectors.codec import PATCH_FLOATS, usable
 from slicefarm.engine.sectors.course import Course
-from slicefarm.engine.sectors.noise import rounds_by_noise
+from slicefarm.engine.sectors.noise import limits_rounding
 from slicefarm.model.scan import ScanSettings
 
 CELLS_SHARE = 0.62
@@ -32,10 +32,12 @@ _MOST_STEPS = 4e8
 class Budget:
     def __init__(self, course: Course, rows: int, patches: int, settings: ScanSettings) -> None:
         self._course, self._patches, self._tolerance = course, patches, settings.rms_tolerance
-        self._by_noise = rounds_by_noise(settings)
+        self._noise_limits = limits_rounding(settings)
         self._outer, self._outer_patches = np.zeros(rows), 0
         self.inner, self.coded, self.spent = np.zeros((3, rows))
         """The energy near the origin, the most in all that a step was chosen for, and the squared change so far."""
+        self.late = np.zeros(rows)
+        """The squared error of the late corrections, as it is estimated."""
 
     def part(self, rows: slice) -> "Budget":
         """A copy for some of the rows."""
@@ -58,16 +60,17 @@ class Budget:
         self._outer += 2 * _IN_THE_CIRCLE * oversampling * oversampling * squares
         self._outer_patches += patches
 
-    def steps(self, roughness: np.ndarray, noise: np.ndarray) -> np.ndarray:
-        """The first cells are taken to hold nothing but noise."""
+    def steps(self, roughness: np.ndarray, noise: np.ndarray, followed: np.ndarray) -> np.ndarray:
+        """The first cells are taken to hold nothing but noise. `followed` is that of `Noise.to_follow`."""
         energy = self.inner + (self.outer if self._outer_patches else _IN_THE_CIRCLE * noise)
         self.coded = np.maximum(self.coded, energy)
         changes = [
             (allowed_change(self._tolerance, rms, rough), change_lost_in(own, self._tolerance, rms))
-            for rms, rough, own in np.sqrt([energy, roughness, noise * self._by_noise]).T.tolist()
+            for rms, rough, own in np.sqrt([energy, roughness, noise * self._noise_limits]).T.tolist()
         ]
         usual, quiet = self.steps_for(CELLS_SHARE * np.array(changes).T)
-        return np.asarray(np.minimum(usual, np.maximum(quiet, usable(np.sqrt(energy) / _MOST_STEPS))))
+        by_rms = np.minimum(usual, np.maximum(quiet, usable(np.sqrt(energy) / _MOST_STEPS)))
+        return np.asarray(np.maximum(by_rms, self.steps_for(CELLS_SHARE * OF_FOLLOWED_NOISE * np.sqrt(followed))))
 
     def steps_for(self, change: np.ndarray, patches: int = 0) -> np.ndarray:
         """If all patches had them, or so many, they would change the slices by this RMS."""

@@ -126,10 +126,10 @@ class Bundle:
         return readings
 
     def cut(self, levels: np.ndarray) -> None:
-        """Codes what the projections up to `next_cut` have finished. `levels` are those of noise.py."""
+        """Codes what the projections up to `next_cut` have finished. `levels` are as `Budget.steps` takes them."""
         if not self._is_reopened:
             self.budget.forecast((kept := self._kept[: self.next_cut])[:, : kept.shape[1] * 3 // 4])
-            self._steps = self.budget.steps(levels[0], levels[1])
+            self._steps = self.budget.steps(*levels)
         for sheet in self._sheets:
             cut = self._cut(sheet)
             if not self._is_reopened and (sheet.stages or self._shifts):

@@ -20,6 +20,7 @@ from slicefarm.engine.sectors.sheet import Mix
 from slicefarm.engine.sectors.wobble import Wobble
 from slicefarm.engine.summing import LateLines
 from slicefarm.engine.threads import Threads
+from slicefarm.model.noise import follows_noise
 from slicefarm.model.scan import ScanSettings
 
 _GROUPS_AT_ONCE = 16
@@ -57,18 +58,11 @@ class Corrections:
         """For the projections that the exact pass rids of their stripes before it fills any pixel."""
         self._filled += field.filled(frames)
 
-    @property
-    def watched(self) -> tuple[np.ndarray, np.ndarray]:
-        """The pairs' numbers and their frames, once all have come."""
-        if self._paired:
-            self._frames = np.stack([self._paired[angle] for angle in self._pairs.tolist()])
-            self._paired.clear()
-        return self._pairs, self._frames
-
     def survey(self, field: FlatField, retrieval: Retrieval | None, good: np.ndarray, noise: np.ndarray) -> None:
         """Once all are watched. `field` is that of the own rows."""
         self._good, self._noise = good, noise
-        _, frames = self.watched
+        self._frames = frames = np.stack([self._paired[angle] for angle in self._pairs.tolist()])
+        self._paired.clear()
         self._filtered = retrieval.filtered(frames)[0] if retrieval else frames
         self._lines = field.logarithms(self._filtered)
 
@@ -102,7 +96,9 @@ class Corrections:
         shifting += bounds.of_wall(plan, shift, lines, centers)
         narrow = bounds.of_narrow_kernel(bundle.budget, noise) * bundle.is_narrow
         errors = np.sqrt(np.square(shifting) + np.square(narrow) + np.square(self._errors[:, sums]))
-        hopeless |= ~bounds.are_within(np.sqrt(np.square(errors) + np.square(self._of_fills(late, sums))), noise)
+        with_fills = np.sqrt(np.square(errors) + np.square(self._of_fills(late, sums)))
+        hopeless |= ~bounds.are_within(with_fills, noise, follows_noise(self._settings))
+        bundle.budget.late[:] = bounds.squared_in_all(with_fills, noise, has_lines=bool(late))
         if not late or hopeless.all():
             bundle.close_core(shift)
             return [None] * len(centers)

@@ -3,43 +3,59 @@
 Noise and roughness are mean squares over all the slice's pixels.
 """
 
+import functools
 import math
+from collections.abc import Sequence
 
 import numpy as np
 
 from slicefarm.engine.angles import cos_sin
 from slicefarm.engine.flat_field import FlatField
+from slicefarm.engine.full_turn import column_shares
 from slicefarm.engine.medians import middle, scatter
 from slicefarm.engine.ramp import passed
+from slicefarm.engine.summing import View
 from slicefarm.engine.tables import shared
-from slicefarm.model.engines import AsIn10
+from slicefarm.model.noise import can_measure_noise, follows_noise
 from slicefarm.model.processing import FilterName
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import LEAST_FLATS
 
 WATCHED = [first + k for first in range(0, 61, 15) for k in range(3)]
 """Threes of consecutive projections, all in the opening."""
-_LEAST_SIDE = 64
-"""It takes so many columns, and so many projections."""
 _FREQUENCIES, _BIN = 512, 16
+_MOST_BIN_GAIN = 24
+"""Binning lessens rounding 16-fold. If it takes much more of the noise, as with sharp filters, rounding is finer."""
 _PLAINLY_LESS = 0.85
 """Of a variance. Two measurements of the same noise differ by less."""
 
 
-def rounds_by_noise(settings: ScanSettings) -> bool:
+def limits_rounding(settings: ScanSettings) -> bool:
     """Phase retrieval leaves noise that is too slight and too smooth for a slice's roughness to show it."""
-    shows_noise = min(settings.columns, settings.angles) >= _LEAST_SIDE
-    return bool(settings.paganin and settings.rms_tolerance) and shows_noise and not isinstance(settings, AsIn10)
+    return bool(settings.paganin and settings.rms_tolerance) and can_measure_noise(settings)
 
 
 class Noise:
-    def __init__(self) -> None:
+    """It goes by the opening's projections, and by the light in the `later` ones, which are from all over the scan."""
+
+    def __init__(self, settings: ScanSettings, later: np.ndarray) -> None:
+        self._settings, self._later, self.is_followed = settings, later, follows_noise(settings)
         self._lines: list[np.ndarray] = []
-        self._dimness: list[np.ndarray] = []
+        self._watched = sorted({*WATCHED, *later.tolist()})
+        self._dimness: dict[int, np.ndarray] = {}
         self._of_flats = np.full((2, 1), math.inf, np.float32)
 
+    def watch_views(self, views: Sequence[View], are_paired: Sequence[bool]) -> None:
+        """For each sum. It is paired if every projection has an opposite one."""
+        shape = self._settings.columns, self._settings.slice_columns
+        pairs = zip(views, are_paired, strict=True)
+        self._coverage = np.array([_coverage(*shape, at, span if paired else None) for (at, span), paired in pairs])
+
     def watch_flats(self, flats: np.ndarray, field: FlatField, good: np.ndarray) -> None:
-        """A sample only adds noise. So if its lines seem to have far more than the flats, that is its fine detail."""
+        """A sample only adds noise. So if its lines seem to have far more than the flats, that is its fine detail.
+
+        No flat that may come late is among these, or the slices would depend on when it came.
+        """
         if len(flats) > 1:
             last = np.argsort(good, axis=0, kind="stable")[-2:]
             self._of_flats = _sigmas(np.subtract(*field.logarithms(flats[last, np.arange(flats.shape[1])])), 2)
@@ -48,15 +64,17 @@ class Noise:
     def watch(self, first: int, frames: np.ndarray, field: FlatField) -> None:
         if wanted := [number - first for number in WATCHED if 0 <= number - first < len(frames)]:
             self._lines += list(field.logarithms(frames[wanted]))
-            self._dimness += list(_dimness(frames[wanted], field))
+        if numbers := [number for number in self._watched if 0 <= number - first < len(frames)]:
+            self._dimness |= zip(numbers, _dimness(frames, np.array(numbers) - first, field), strict=True)
 
-    def levels(self, good: np.ndarray, settings: ScanSettings, square_weight: float, decay: float) -> np.ndarray:
+    def levels(self, good: np.ndarray, square_weight: float, decay: float) -> np.ndarray:
         """The roughness, the noise, and the noise once the slice is binned by 16, for each sum."""
+        settings = self._settings
         lines = np.broadcast_to(np.stack(self._lines), (len(WATCHED), good.shape[1], settings.columns))
         sound = good[WATCHED].reshape(-1, 3, good.shape[1], 1).all(axis=1)
         bends = ((lines[::3] - 2 * lines[1::3] + lines[2::3]) * sound).swapaxes(0, 1)
         measured, half_depth = _sigmas(bends, 6), scatter(lines[-1])[:, 0] / 3 * good[WATCHED[-1]]
-        dimness, noisier = self._dimness[-1], 1 + half_depth + half_depth * half_depth / 2
+        dimness, noisier = self._dimness[WATCHED[-1]], 1 + half_depth + half_depth * half_depth / 2
         noisier = np.where(dimness < _PLAINLY_LESS, np.sqrt(dimness), noisier)  # The flats may have had less light.
         finest, usual = np.minimum(measured, self._of_flats * noisier)
         sigmas, gains = np.array([measured[0], usual, usual], float), _gains(settings.filter, settings.sharp, decay)
@@ -65,15 +83,36 @@ class Noise:
         self._unblurred = 1 - finer + finer * np.square(np.divide(finest, usual, np.ones_like(usual), where=usual > 0))
         return np.asarray(math.pi / 4 * sigmas * sigmas * (gains * square_weight)[:, None])
 
-    @np.errstate(all="ignore")
-    def shares(self, numbers: np.ndarray, frames: np.ndarray, field: FlatField, good: np.ndarray) -> np.ndarray:
-        """How much of the last two `levels` is surely there, going by these projections from all over the scan.
+    def sure(self, levels: np.ndarray, good: np.ndarray) -> np.ndarray:
+        """How much of the last two `levels` is surely there, once all projections are in. 0 is unknown."""
+        return self._sure(levels, good, self._later)
 
-        Those take the noise to be white and steady. But a scintillator blurs it, and it falls if more light comes.
-        """
-        later = _mean(_dimness(frames, field), good[numbers]) / _mean(np.stack(self._dimness), good[WATCHED])
-        shares = np.fmin(later, 1) * np.stack([np.fmin(self._unblurred, 1), np.ones_like(later)])
-        return np.asarray(np.where(shares < _PLAINLY_LESS, shares, 1) * self._is_known)
+    def to_follow(self, levels: np.ndarray, good: np.ndarray, lately: bool = False) -> np.ndarray:
+        """The noise that rounding may go by, or 0. With `lately`, as if all light were that of the last one watched."""
+        if not self.is_followed:
+            return np.zeros(levels.shape[1])
+        noise, binned = self._sure(levels, good, np.array([max(self._dimness)]) if lately else self._later)
+        return np.asarray(np.minimum(noise, _MOST_BIN_GAIN**2 * binned))
+
+    @np.errstate(all="ignore")
+    def _sure(self, levels: np.ndarray, good: np.ndarray, numbers: np.ndarray) -> np.ndarray:
+        """The levels take the noise to be white and steady. But a scintillator blurs it, and more light lessens it."""
+        later, first = (_mean(np.stack([self._dimness[k] for k in some]), good[some]) for some in (numbers, WATCHED))
+        shares = np.fmin(later / first, 1) * np.stack([np.fmin(self._unblurred, 1), np.ones_like(later)])
+        sure = levels[1:] * (np.where(shares < _PLAINLY_LESS, shares, 1) * self._is_known)
+        return np.asarray(np.nan_to_num(sure * self._coverage, posinf=0) if self.is_followed else sure)
+
+
+@functools.lru_cache(256)
+def _coverage(columns: int, slice_columns: int, center: float, span: range | None) -> float:
+    """A slice's noise, over what it would be if every projection covered its circle once.
+
+    Each column counts by the length of its ray in the circle, and by the square of its share in a half acquisition.
+    """
+    radius = slice_columns / 2
+    chords = 2 * np.sqrt(np.maximum(radius * radius - np.square(np.arange(columns) - center), 0))
+    shares = column_shares(columns, center, span) if span else 1
+    return math.fsum(chords * shares * shares) / (math.pi * radius * radius)
 
 
 def _sigmas(changes: np.ndarray, variances: int) -> np.ndarray:
@@ -84,10 +123,10 @@ def _sigmas(changes: np.ndarray, variances: int) -> np.ndarray:
 
 
 @np.errstate(all="ignore")
-def _dimness(frames: np.ndarray, field: FlatField) -> np.ndarray:
-    """One over each line's usual transmission. Its variance grows with that."""
+def _dimness(frames: np.ndarray, places: np.ndarray, field: FlatField) -> np.ndarray:
+    """One over the usual transmission of each line of these frames. Its variance grows with that."""
     some = np.s_[..., :: frames.shape[2] // 64]
-    return np.asarray(1 / middle(np.fmax((frames[some] - field.dark[some]) * field.gain[some], 1e-6))[..., 0])
+    return np.asarray(1 / middle(np.fmax((frames[some][places] - field.dark[some]) * field.gain[some], 1e-6))[..., 0])
 
 
 def _mean(values: np.ndarray, good: np.ndarray) -> np.ndarray:

@@ -16,11 +16,12 @@ from slicefarm.engine.plan import Plan, plan_for
 from slicefarm.engine.rings import Stripes
 from slicefarm.engine.rounding import Coded, Rounded, rounded
 from slicefarm.engine.sectors import codec
+from slicefarm.engine.sectors.bounds import watched_pairs
 from slicefarm.engine.sectors.bundle import BUNDLE, Bundle, bundles_of
 from slicefarm.engine.sectors.codec import Closing, Rings
 from slicefarm.engine.sectors.corrections import Corrections
 from slicefarm.engine.sectors.course import Course, course_for
-from slicefarm.engine.sectors.noise import Noise, rounds_by_noise
+from slicefarm.engine.sectors.noise import Noise, limits_rounding
 from slicefarm.engine.sectors.wobble import Wobble
 from slicefarm.engine.summing import LateLines, Summing, View
 from slicefarm.engine.sums_memory import KeptSector, aligned, loaded
@@ -61,7 +62,7 @@ class SectorSum(Summing):
         self._waiting: np.ndarray = NONE
         self._held: dict[int, np.ndarray] = {}
         """Projections that wait for later angles, and those that may be added again."""
-        self._noise, self._levels = Noise(), NONE
+        self._noise, self._levels = Noise(own, watched_pairs(plan)), NONE
         self._bundles: list[Bundle] = []
         self._alone: dict[int, Bundle] = {}
         """Rows that were closed ahead of their bundles."""
@@ -134,10 +135,12 @@ class SectorSum(Summing):
             return None
         bundle, closing, sectors = self._bundle_of(row), self._closings[row], loaded(self.sectors(row))
         image, decode = self._decoding(sectors, closing)
-        energies = bundle.budget.spent, bundle.budget.coded
-        spent, coded_rms = (closing.scale * math.sqrt(each[row - bundle.sums.start]) for each in energies)
-        noise = closing.scale * math.sqrt(self._levels[1, row]) if rounds_by_noise(self._settings) else 0
-        final = rounded(image, self._settings.rms_tolerance, Coded(decode(), spent, coded_rms, decode), noise)
+        energies = bundle.budget.spent, bundle.budget.coded, bundle.budget.late
+        spent, coded_rms, late = (closing.scale * math.sqrt(each[row - bundle.sums.start]) for each in energies)
+        levels = self._levels[1] * limits_rounding(self._settings), self._to_follow
+        noise, followed = (closing.scale * math.sqrt(each[row]) for each in levels)
+        coded = Coded(decode(), spent, coded_rms, decode, late)
+        final = rounded(image, self._settings.rms_tolerance, coded, noise, followed)
         if not final.step and (spent or image.any()):
             return None
         return Closed(final, [*sectors, codec.packed(replace(closing, step=final.step))])
@@ -168,6 +171,7 @@ class SectorSum(Summing):
         self._hopeless |= [span is not None for _, span in views]
         self._raw_field = self._deciding.part(self._own)
         self._noise.watch_flats(flats[:, self._own], self._raw_field, self._verdicts["flats"] == GOOD)
+        self._noise.watch_views(views, [True] * self._count)
         return [self._plan] * self._count
 
     def _clear(self) -> None:
@@ -239,10 +243,10 @@ class SectorSum(Summing):
 
     def _all_added(self, field: FlatField) -> None:
         """Does what it can without the centre, for which the search now begins."""
+        self._to_follow = self._noise.to_follow(self._levels, good := self._screen.good)
         if not (corrections := self._corrections):
             return
-        (numbers, frames), good = corrections.watched, self._screen.good
-        noise = self._levels[1:] * self._noise.shares(numbers, frames[:, self._own], self._raw_field, good)
+        noise = self._noise.sure(self._levels, good)
         corrections.survey(field.part(slice(self._rows)), self._retrieval, good, np.sqrt(noise))
         if self._watched:
             self._watched.survey(self._threads)
@@ -254,13 +258,12 @@ class SectorSum(Summing):
 
     def _cut(self) -> None:
         if not self._levels.size:
-            self._levels = self._noise.levels(
-                self._screen.good, self._settings, self._course.square_weight, self._decay
-            )
+            self._levels = self._noise.levels(self._screen.good, self._course.square_weight, self._decay)
             if self._corrections and not self._raw.measured_angles:
                 self._corrections.make_tables(self._bundles[0])
+        levels = np.stack([*self._levels[:2], self._noise.to_follow(self._levels, self._screen.good, lately=True)])
         for bundle in self._bundles:
-            bundle.cut(self._levels[:, bundle.sums])
+            bundle.cut(levels[:, bundle.sums])
 
     @property
     def _true_centers(self) -> np.ndarray:

@@ -8,6 +8,8 @@ from slicefarm.model.sectors import LEAST_FLATS
 
 _LEAST_SIDE = 64
 """It takes so many columns, and so many projections, to measure the noise."""
+USUAL_PACKING = 0.5
+"""What slices that follow their noise take of `packed_slice_bytes`. With next to no noise they may take it all."""
 
 
 def can_measure_noise(settings: ScanSettings) -> bool:

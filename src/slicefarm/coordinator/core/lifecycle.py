@@ -218,7 +218,7 @@ class Lifecycle:
                 scan.course.borrowed_frames = scan.saved_frames
                 self._catalog.record_course(scan)
             self._segments.rest(scan, 0 if scan.header.phase == "stalled" else math.inf)
-        self._fleet.meters.scan_ended(scan.frame_packing, scan.slice_packing)
+        self._fleet.meters.scan_ended(scan.volume_settings, scan.frame_packing, scan.slice_packing)
         for source in scan.sources:
             self._audits.add(source.id)  # Its values may leave the ledger again.
         scan.source, scan.lender = None, None

@@ -253,7 +253,7 @@ class Outlook:
         settings, meters = scan.volume_settings if may_widen else _as_guessed(scan.volume_settings), self._meters
         raw_bytes = settings.frames * settings.frame_bytes
         frame_packing = (scan.source or scan).frame_packing.seen or (1 if self.bad_data else meters.frame_packing)
-        slice_packing = scan.slice_packing.seen or max(self.bad_data, meters.slice_packing)
+        slice_packing = scan.slice_packing.seen or max(self.bad_data, meters.slice_packing(settings))
         frames_bytes = raw_bytes * frame_packing
         slices_bytes = settings.slices * settings.packed_slice_bytes * slice_packing * self._slices_reach_tier
         computing_s, unevenness, adding = self._computing(settings, sweep := scan.sweep)

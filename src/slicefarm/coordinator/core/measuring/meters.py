@@ -14,7 +14,8 @@ from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages.probes import Rates
 from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.messages.workers import WorkerReport
-from slicefarm.model.scan import FRAME_PACKING
+from slicefarm.model.noise import USUAL_PACKING, follows_noise
+from slicefarm.model.scan import FRAME_PACKING, ScanSettings
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 
 _ASSUMED_LINK_BYTES_PER_S, _ASSUMED_DISK_BYTES_PER_S = 125e6, 100e6
@@ -67,8 +68,8 @@ class Meters:
         """The share of that speed which they have had beside readers, if there are any just now."""
         self.inherited = False
         """The rates are an earlier leader's."""
-        self.frame_packing, self.slice_packing = FRAME_PACKING, 1.0
-        """Of the last few scans."""
+        self.frame_packing, self._slice_packing = FRAME_PACKING, {False: 1.0, True: USUAL_PACKING}
+        """Of the last few scans. Those that are rounded by their noise say nothing about the others' slices."""
         self.workers, self.stores = Flows(_WORKERS_WINDOW_S), Flows(_STORES_WINDOW_S)
         self._lately = Flows(1.0)
         self.stores_are_busy = False
@@ -116,10 +117,13 @@ class Meters:
             self._inherit(report.rates)
             self.starvation.told(self.store_cores.rate * report.cores)
 
-    def scan_ended(self, frames: Packing, slices: Packing) -> None:
+    def slice_packing(self, settings: ScanSettings) -> float:
+        return self._slice_packing[follows_noise(settings)]
+
+    def scan_ended(self, settings: ScanSettings, frames: Packing, slices: Packing) -> None:
         self.stores.add("scans", 1)
         self.frame_packing = frames.blended_into(self.frame_packing)
-        self.slice_packing = slices.blended_into(self.slice_packing)
+        self._slice_packing[follows_noise(settings)] = slices.blended_into(self.slice_packing(settings))
 
     def link_probed(self, fetching: float, returning: float, both: float) -> None:
         self.link_is_shared = self._config.link_shared or both < _DUPLEX * (fetching + returning)

@@ -65,7 +65,9 @@ def late_error(phantom: Phantom, settings: ScanSettings, frames: Frames, row: in
     return np.array([rms(reduced(error, side)) / rms(reduced(noise, side)) for side in (len(error), len(error) // 16)])
 
 
-def trial(seed: int, order: str = "half", searched: bool = True, scale: int = 1) -> tuple[str, np.ndarray | None]:
+def trial(
+    seed: int, order: str = "half", searched: bool = True, scale: int = 1, tolerance: float | None = None
+) -> tuple[str, np.ndarray | None]:
     rng = np.random.default_rng(seed)
     columns, has_phase = scale * int(rng.choice([512, 640, 801, 1024])), seed % 5 == 4
     count = int(columns * rng.uniform(0.3, 1.6))
@@ -81,14 +83,16 @@ def trial(seed: int, order: str = "half", searched: bool = True, scale: int = 1)
         seed,
     )
     guess = {"center_guess": (columns - 1) / 2} if searched else {}
-    settings = phantom.settings(**ORDINARY, **PHASE if has_phase else {}, **guess)
+    settings = phantom.settings(**ORDINARY, **PHASE if has_phase else {}, **guess, tolerance=tolerance)
     name = f"{phantom.sample}, {count} x {columns}, {phantom.photons:.0f} photons, {phantom.off_middle:.1f} off"
     return name + ", phase" * has_phase, late_error(phantom, settings, phantom.frames(), phantom.rows // 2)
 
 
-def errors(seeds: range, order: str, searched: bool, scale: int) -> None:
+def errors(seeds: range, order: str, searched: bool, scale: int, tolerance: float | None) -> None:
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        trials = list(pool.map(functools.partial(trial, order=order, searched=searched, scale=scale), seeds))
+        trials = list(
+            pool.map(functools.partial(trial, order=order, searched=searched, scale=scale, tolerance=tolerance), seeds)
+        )
     for name, error in trials:
         print(f"{name}:", "the exact pass" if error is None else error.round(4))
     late = np.array([error for _, error in trials if error is not None])
@@ -96,10 +100,14 @@ def errors(seeds: range, order: str, searched: bool, scale: int) -> None:
     print("median", np.median(late, axis=0).round(4), "worst", late.max(axis=0).round(4))
 
 
-def times(names: list[str], shape: list[int], order: str, repeats: int, processes: int) -> None:
+def times(
+    names: list[str], shape: list[int], order: str, repeats: int, processes: int, tolerance: float | None
+) -> None:
     """Milliseconds of CPU for each slice, with each instruction set. All but adding comes after the last frame."""
     phantom = Phantom("dense grains", 1, shape[2], ORDERS[order](shape[0]), off_middle=shape[2] / 100, photons=4000)
-    run = functools.partial(_runs, dataclasses.replace(phantom, rows=shape[1]), phantom.frames(), names * (repeats + 1))
+    run = functools.partial(
+        _runs, dataclasses.replace(phantom, rows=shape[1]), phantom.frames(), names * (repeats + 1), tolerance
+    )
     for instruction_set in instruction_sets()[:-1] or instruction_sets():
         with ProcessPoolExecutor(processes) as pool:
             runs = list(zip(*pool.map(run, [instruction_set] * processes), strict=True))
@@ -108,14 +116,17 @@ def times(names: list[str], shape: list[int], order: str, repeats: int, processe
             print(f"{instruction_set}, {name}: {means or 'it needs the exact pass'}")
 
 
-def _runs(phantom: Phantom, frames: Frames, names: list[str], instruction_set: str) -> list[dict[str, float]]:
+def _runs(
+    phantom: Phantom, frames: Frames, names: list[str], tolerance: float | None, instruction_set: str
+) -> list[dict[str, float]]:
     keep_freed_memory()
     rows, late = phantom.rows, ORDINARY | {"center_guess": (phantom.columns - 1) / 2}
     recipes = {"plain": {}, "ordinary": late, "phase": late | PHASE}
     (threads := Threads(1, instruction_set)).memory.reserve(rows * 4 * phantom.columns**2, 1)
 
     def run(name: str) -> dict[str, float]:
-        settings, exact = phantom.settings(**recipes[name.removesuffix("-exact")]), rows * name.endswith("-exact")
+        settings = phantom.settings(**recipes[name.removesuffix("-exact")], tolerance=tolerance)
+        exact = rows * name.endswith("-exact")
         return _timed(Sums(settings, range(rows), threads, exact=range(exact)), frames, rows, 5 * ("plain" not in name))
 
     return list(map(run, names))
@@ -163,10 +174,15 @@ if __name__ == "__main__":
     parser.add_argument("--order", choices=ORDERS, default="half")
     parser.add_argument("--center-given", action="store_true")
     parser.add_argument("--scale", type=int, default=1, help="times 512 to 1,024 columns")
+    parser.add_argument("--tolerance", type=float, help="default: by the noise")
     flags = parser.parse_args()
     if flags.what == "times":
-        times(flags.recipes, flags.shape, flags.order, flags.repeats, flags.processes)
+        times(flags.recipes, flags.shape, flags.order, flags.repeats, flags.processes, flags.tolerance)
     else:
         errors(
-            range(flags.first_seed, flags.first_seed + flags.seeds), flags.order, not flags.center_given, flags.scale
+            range(flags.first_seed, flags.first_seed + flags.seeds),
+            flags.order,
+            not flags.center_given,
+            flags.scale,
+            flags.tolerance,
         )

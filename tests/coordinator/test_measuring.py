@@ -9,6 +9,7 @@ import pytest
 
 from slicefarm.coordinator.api.reading import in_turn
 from slicefarm.coordinator.core.health.overview import cluster_status
+from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.coordinator.core.measuring.probes import joint_rate
 from slicefarm.model.config import Capacities
 from slicefarm.model.errors import Problem
@@ -207,6 +208,20 @@ def test_forecasts_go_by_the_packing_that_stores_have_seen():
         return stage.farm.statuses.of(scan).time_left_s
 
     assert time_left_s(0.25) == pytest.approx(time_left_s(1) / 4, rel=0.2)
+
+
+def test_slices_that_follow_their_noise_are_expected_to_be_smaller_but_get_all_their_room():
+    def accepted(tolerance):
+        stage = Stage(workers=64, link_mb_s=500)
+        stage.save(scan := stage.accept("g/a", kestrel(deadline_s=600, flats=20, tolerance=tolerance)))
+        stage.wait(0.2)
+        return stage.farm.fleet.meters, scan, stage.farm.statuses.of(scan).time_left_s
+
+    (meters, default, default_s), (_, usual, usual_s) = accepted(None), accepted(1e-4)
+    assert default_s < usual_s and default.unwritten_bytes == usual.unwritten_bytes
+    for _ in range(20):
+        meters.scan_ended(default.settings, Packing(), Packing(blobs=100, share=0.2))
+    assert [meters.slice_packing(scan.settings) for scan in (default, usual)] == pytest.approx([0.2, 1], abs=0.01)
 
 
 def test_probes_wait_for_an_idle_cluster_and_come_again_for_new_nodes_or_a_doubtful_refusal():

@@ -1,6 +1,7 @@
 """A scan that the previous release left half published is finished, or fails. It never mixes two engines' slices."""
 
 import pytest
+from msgspec import UNSET
 
 from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.engine.probe import OLDER, PREVIOUS
@@ -40,6 +41,15 @@ def test_it_is_finished_with_its_own_engine(engine, rings, shape):
         stage.result("w0", scan, row, engine=engine)
     assert (scan.state, scan.header.engine) == ("complete", engine)
     assert (again := stage.rerun("g/again", scan)).header.engine == ENGINE and again.in_sectors == (shape == WIDE)
+
+
+@pytest.mark.parametrize(("engine", "tolerance"), [(OF_0_9, 1e-4), (ENGINE, UNSET)])
+def test_only_the_new_engine_leaves_a_scan_without_a_tolerance_and_its_reruns_keep_what_it_has(engine, tolerance):
+    stage = upgraded()
+    stage.farm.staffing.engine = engine
+    stage.save(scan := stage.accept("g/a", settings(rows=16, **WIDE)))
+    stage.farm.staffing.engine = ENGINE
+    assert scan.declared.tolerance == stage.rerun("g/again", scan, filter="hann").declared.tolerance == tolerance
 
 
 def test_a_wide_one_with_no_slice_yet_goes_on_in_sectors():

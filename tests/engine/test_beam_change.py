@@ -28,7 +28,7 @@ def distance(one, other):
 )
 @pytest.mark.parametrize("blank", [[], [100, 101]])
 def test_the_slices_are_those_of_frames_that_were_each_divided_by_their_own_flat(scan, recipe, blank):
-    settings, frames = scan.settings.changed(recipe), frames_of(scan)
+    settings, frames = scan.settings.changed(recipe | {"tolerance": 1e-4}), frames_of(scan)
     frames["projections"][blank] = 0
     dark, used = frames["darks"].mean(axis=0), np.array(settings.used("flats"))
     first, last = (frames["flats"][some].mean(axis=0) - dark for some in (used[used < 5], used[used >= 5]))

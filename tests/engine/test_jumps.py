@@ -44,7 +44,7 @@ SPOILT = [
 @pytest.mark.parametrize(("made", "numbers", "reason"), SPOILT)
 def test_the_slice_is_that_of_a_scan_without_them(made, numbers, reason):
     settings, frames = made(numbers)
-    image, flaws = result(settings, frames)
+    image, flaws = result(settings := replace(settings, tolerance=1e-4), frames)
     assert listed(flaws) == [("projections", reason, list(numbers))]
     assert distance(image, result(replace(settings, skip_projections=tuple(numbers)), frames)[0]) < 0.01
 

@@ -5,12 +5,13 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.phantoms import Phantom
-from benchmarks.sectors import ORDINARY, PHASE, late_error, summed
+from benchmarks.sectors import ORDINARY, PHASE, summed
 from slicefarm.engine import Threads
 from slicefarm.engine.angles import angle_weights, turn_weights
 from slicefarm.engine.sectors.sector_sum import SectorSum
 from slicefarm.engine.sweeps import Sums
 from slicefarm.model.sectors import late_flats
+from tests.engine.bounds import late_error
 from tests.engine.test_sectors import change
 
 COUNT = 300

@@ -28,7 +28,7 @@ def scan(**changes):
     fields = {"rows": 6, "columns": 64, "angles_deg": half_turn(120), "center": 31.2, "darks": 2, "flats": 4}
     noise = (np.arange(120 * 6 * 64) ** 2 * 7919 % 1009).reshape(120, 6, 64).astype(np.uint16)
     frames = {"darks": noise[:2] // 16, "flats": np.minimum(noise[2:6] + 3300, 4095), "projections": noise + 1500}
-    return ScanSettings(**fields | changes), frames
+    return ScanSettings(**fields | {"tolerance": 1e-4} | changes), frames
 
 
 @pytest.mark.parametrize(("changes", "digest"), RECIPES)

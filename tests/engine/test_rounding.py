@@ -102,7 +102,7 @@ def test_a_tolerance_out_of_range_is_refused(tolerance):
 @pytest.mark.parametrize("sample", ["rock", "pin"])
 def test_with_ordinary_noise_phase_retrieval_keeps_its_sectors_and_the_bytes_of_the_earlier_engine(sample):
     phantom = Phantom(sample, 3, 512, np.arange(800) * 0.225, photons=20_000)
-    scan, frames = phantom.settings(**PHASE | {"paganin": 1000}), phantom.frames()
+    scan, frames = phantom.settings(**PHASE | {"paganin": 1000}, tolerance=1e-4), phantom.frames()
     both = scan, for_engine("fourier-8", scan)
     assert np.array_equal(*(summed(SectorSum, one, frames, 1).close(0).final.image for one in both))
     assert np.array_equal(*(summed(RunningSum, one, frames, 1).slice(0) for one in both))
@@ -111,19 +111,22 @@ def test_with_ordinary_noise_phase_retrieval_keeps_its_sectors_and_the_bytes_of_
 @pytest.mark.parametrize(
     ("sample", "in_sectors"), [("rock", True), ("dense grains", True), ("rock", False), ("pin", False)]
 )
-def test_with_phase_retrieval_rounding_stays_under_a_30th_of_the_noise(sample, in_sectors):
+@pytest.mark.parametrize(("tolerance", "times"), [(1e-4, 30), (None, 20)])
+def test_with_phase_retrieval_rounding_stays_far_under_the_noise(sample, in_sectors, tolerance, times):
     phantom = Phantom(sample, 3, 512, np.arange(800) * 0.225, photons=1e6)
-    scan, frames = phantom.settings(**PHASE | {"paganin": 1000}), phantom.frames()
+    scan, frames = phantom.settings(**PHASE | {"paganin": 1000}, tolerance=tolerance), phantom.frames()
     final = (
         summed(SectorSum, scan, frames, 1).close(0).final
         if in_sectors
         else summed(RunningSum, scan, frames, 1).final(0)
     )
     change = final.image - summed(RunningSum, replace(scan, tolerance=0), frames, 1).slice(0)
-    assert 0 < rms(change) < rms(photon_noise(phantom, scan, 1)) / 30
+    assert 0 < rms(change) < rms(photon_noise(phantom, scan, 1)) / times
 
 
 @pytest.mark.parametrize(("sample", "columns"), [("pin", 512), ("rock", 4096)])
-def test_next_to_no_noise_costs_no_row_its_sectors(sample, columns):
+@pytest.mark.parametrize("tolerance", [1e-4, None])
+def test_next_to_no_noise_costs_no_row_its_sectors(sample, columns, tolerance):
     phantom = Phantom(sample, 1, columns, np.arange(200) * 0.9, photons=1e9)
-    assert summed(SectorSum, phantom.settings(**PHASE | {"paganin": 3000}), phantom.frames()).close(0).final.step
+    scan = phantom.settings(**PHASE | {"paganin": 3000}, tolerance=tolerance)
+    assert summed(SectorSum, scan, phantom.frames()).close(0).final.step

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 from scipy.ndimage import gaussian_filter
 
+from benchmarks.rounding import shares_of_bound
 from benchmarks.sectors import ORDINARY, rms, summed
 from experiments.checks.mixups import Case
 from slicefarm.blobs.pictures import reduced
@@ -110,11 +111,30 @@ def test_the_disc_matches_tomopy_and_has_its_true_attenuation():
 
 @pytest.mark.parametrize(("row", "guess"), [(0, 289), (1, 309)])
 def test_late_corrections_of_the_tooth_are_within_a_30th_of_its_noise(tooth, row, guess):
-    settings, frames = replace(tooth[0], center_guess=guess, **ORDINARY), tooth[1]
+    settings, frames = replace(tooth[0], center_guess=guess, tolerance=1e-4, **ORDINARY), tooth[1]
     late = summed(SectorSum, settings, frames, row)
     error = late.close(0).final.image - summed(RunningSum, replace(settings, tolerance=0), frames, row).slice(0)
     print(shares := [rms(error), rms(reduced(error, 40))] / np.sqrt(late._levels[1:, 0]))
     assert (shares < 1 / 30).all()
+
+
+@pytest.mark.parametrize("recipe", [{}, ORDINARY | {"center_guess": 289}, {"bin": 2}, {"ring_strength": 3}], ids=str)
+def test_without_a_tolerance_the_tooth_keeps_the_bound(tooth, recipe):
+    """Its noise is taken from how its own flats differ, and so is no more than that of the open beam."""
+    settings, frames = replace(tooth[0], **recipe), tooth[1]
+    flats = frames["flats"] / frames["flats"].mean(axis=2, keepdims=True) * frames["flats"].mean()
+    deviations = np.diff(flats, axis=0).std(axis=0).mean() / np.sqrt(2) / flats.mean()
+    draw = 1 + deviations * np.random.default_rng(0).standard_normal(frames["projections"].shape)
+    plain = replace(settings, tolerance=0, remove_rings=False, ring_strength=None)
+    both = frames, frames | {"projections": np.float32(frames["projections"] * draw)}
+    noise = np.subtract(*(summed(RunningSum, plain, each).slice(0) for each in both))
+    print(shares := shares_of_bound(settings, frames, noise)[0])
+    assert 0.3 < shares[0] < 1 and shares[1] < 1
+
+
+def test_the_pin_has_one_flat_and_so_is_rounded_as_by_the_usual_tolerance(pin):
+    settings, frames = replace(pin[0], rows=2), {kind: some[:, 70:72] for kind, some in pin[1].items()}
+    assert np.array_equal(slices_of(settings, frames), slices_of(replace(settings, tolerance=1e-4), frames))
 
 
 def test_the_rim_of_the_cropped_pin_is_no_sign_of_a_tilt(pin):

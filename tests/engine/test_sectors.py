@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from scipy.ndimage import gaussian_filter
 
 from benchmarks.phantoms import SAMPLES, Phantom
-from benchmarks.sectors import ORDINARY, PHASE, late_error, rms, summed, trial
+from benchmarks.sectors import ORDINARY, PHASE, rms, summed
 from slicefarm.engine import RunningSum, Threads, instruction_sets, reconstruct, reconstruct_sweep
 from slicefarm.engine.footprint import Footprint
 from slicefarm.engine.rings import Stripes
@@ -20,6 +20,7 @@ from slicefarm.engine.sweeps import Sums
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.sectors import in_sectors, late_flats, with_found_center
+from tests.engine.bounds import assert_within_default_bound, late_error, trial
 from tests.engine.scans import reader
 
 HALF = np.arange(200) * 0.9
@@ -46,7 +47,8 @@ def slices_of(settings, frames):
 
 
 def change(settings, frames, row=0):
-    """As shares of what is allowed: the RMS, and the worst pixel's."""
+    """As shares of what is allowed: the RMS, and the worst pixel's. Without a tolerance, it takes 1e-4."""
+    settings = replace(settings, tolerance=settings.rms_tolerance)
     exact = summed(RunningSum, replace(settings, tolerance=0), frames, row).slice(0)
     error = summed(SectorSum, settings, frames, row).close(0).final.image - exact
     return np.array([rms(error), abs(error).max()]) / allowed_change(
@@ -65,7 +67,7 @@ def test_where_the_projections_cancel_the_tolerance_is_of_what_was_coded():
     phantom = Phantom("grain outside")
     frames = phantom.frames()
     exact = summed(RunningSum, phantom.settings(tolerance=0), frames).slice(0)
-    summing = summed(SectorSum, phantom.settings(), frames)
+    summing = summed(SectorSum, phantom.settings(tolerance=1e-4), frames)
     grain_rms = 30 / 256 * 0.03 * np.sqrt(np.pi) / 2
     assert rms(exact) < rms(summing.close(0).final.image - exact) / 1e-4 < 1.1 * grain_rms
 
@@ -75,6 +77,7 @@ def test_any_order_that_finishes_cells_gives_the_slice_and_leaves_little_for_the
     phantom = Phantom("dense grains", angles_deg=ORDERS[order])
     settings, frames = phantom.settings(), phantom.frames()
     assert in_sectors(settings) and (change(settings, frames) < [1, 8]).all()
+    assert assert_within_default_bound(phantom, settings, frames)
     sizes = list(map(len, summed(SectorSum, settings, frames).sectors(0)))
     assert len(sizes) > 5 and sizes[-1] < 0.25 * sum(sizes)
 
@@ -96,6 +99,7 @@ def test_any_order_that_finishes_cells_gives_the_slice_and_leaves_little_for_the
 def test_every_setting_gives_the_slice_of_the_exact_pass(recipe):
     phantom, frames = small(rows=7)
     assert (change(phantom.settings(**recipe), frames, row=3) < [1, 8]).all()
+    assert assert_within_default_bound(phantom, phantom.settings(**recipe | {"tolerance": None}), frames, row=3)
 
 
 @pytest.mark.parametrize("bad", [[0, 1, 2], [100, 101, 150], [198, 199]], ids=str)
@@ -104,6 +108,7 @@ def test_bad_projections_are_left_out_as_in_the_exact_pass(bad):
     frames = frames | {"projections": frames["projections"].copy()}
     frames["projections"][bad] = frames["darks"][0]
     assert (change(phantom.settings(), frames) < [1, 8]).all()
+    assert assert_within_default_bound(phantom, phantom.settings(), frames)
     settings = phantom.settings(**ORDINARY, center_guess=255.5)
     assert (late_error(phantom, settings, frames) < 1 / 30).all()
     (late := summed(SectorSum, settings, frames)).close(0)
@@ -257,7 +262,7 @@ def test_a_row_that_closes_alone_has_the_same_bytes_and_does_not_wait_for_its_bu
 
 
 EXACT = {
-    "no tolerance": ({}, {"tolerance": 0, "skip_projections": (0, 7, 8, 199)}),
+    "no rounding": ({}, {"tolerance": 0, "skip_projections": (0, 7, 8, 199)}),
     "golden angles": ({"angles_deg": GOLDEN}, {"remove_zingers": True}),
     "a half acquisition": ({"angles_deg": 2 * HALF, "off_middle": 200}, {}),
     "a full turn beside a slit": ({"angles_deg": 2 * HALF}, {}),
@@ -279,8 +284,9 @@ def test_the_exact_pass_need_not_wait_for_closing_flats(case, monkeypatch):
     spoiled["flats"][5:, 1, 200] = 60_000
     assert [with_closing_flats_last(settings, spoiled).close(row) is None for row in (0, 1)] == [False, True]
 
+    image = slices_of(replace(settings, tolerance=settings.rms_tolerance), frames)[0]
     monkeypatch.setattr("slicefarm.model.sectors.LEAST_COLUMNS", 9999)  # Each projection then gets its own flat.
-    assert rms(slices[0] - slices_of(replace(settings, tolerance=0), frames)[0]) < 1.5e-4 * rms(slices[0])
+    assert rms(image - slices_of(replace(settings, tolerance=0), frames)[0]) < 1.5e-4 * rms(image)
 
 
 def test_with_phase_retrieval_the_exact_pass_waits_for_closing_flats():

@@ -116,7 +116,7 @@ def test_released_scans_keep_their_answers_leave_the_ledger_and_can_be_finished_
     with reopened(folder) as farm:
         assert_same_answers(farm, answers)
         for scan in (scans["g/stalled"], scans["g/acquiring"]):
-            for more, status in [({}, 200), ({"tolerance": 1e-3}, 409)]:
+            for more, status in [({}, 200), ({"tolerance": None}, 200), ({"tolerance": 1e-3}, 409)]:
                 body = scan.settings | more
                 assert farm.ask("PUT", scan_path(scan.name), json=body).status_code == status
             farm.ingest = farm.declare(scan).json()["ingest"]

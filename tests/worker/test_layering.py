@@ -24,7 +24,7 @@ async def test_the_earliest_cut_is_used_and_a_useless_one_is_not(estimated_row, 
     async def put(*_):
         return [PAIR]
 
-    scan = random_scan(rows=2, columns=300, angles=100)
+    scan = random_scan(rows=2, columns=300, angles=100, tolerance=1e-4)
     settings = msgspec.convert(scan.settings, ScanSettings)
     job, running = Job(Task("a", 0, 2), KnownScan("a", settings), 64), RunningSum(settings, 2, Threads(1))
     computer = SimpleNamespace(witness=Witness(), estimate=lambda *_: running.estimate(estimated_row))

@@ -1,8 +1,14 @@
 import numpy as np
 import pytest
+from scipy.ndimage import gaussian_filter1d
 
+from benchmarks.phantoms import Phantom
+from benchmarks.rounding import shares_of_bound
+from benchmarks.sectors import ORDERS, summed
 from experiments.checks.scans import Made
 from slicefarm.engine import Threads, reconstruct_sweep
+from slicefarm.engine.sectors.sector_sum import SectorSum
+from slicefarm.model.engines import for_engine
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Sweep
 from tests.engine.scans import frames_of, reader, slices_of
@@ -58,3 +64,43 @@ def test_a_sweep_has_the_bytes_of_ordinary_slices():
 def test_more_closing_flats_than_flats_are_refused():
     with pytest.raises(Problem, match="closing_flats is 11"):
         SCAN.settings.changed({"closing_flats": 11})
+
+
+def interlaced_in_a_striped_beam(width, depth, move):
+    """Its stripes move steadily by so many columns. Also gives the transmissions, with their noise and without."""
+    phantom, rng = Phantom("pin", angles_deg=ORDERS["interlaced"](800)), np.random.default_rng(0)
+    places = np.arange(560)
+    stripes = gaussian_filter1d(rng.normal(size=560), width) if width else -np.exp(-np.square(places % 150 - 99))
+    stripes *= depth / np.abs(stripes).max()
+
+    def beams(times):
+        return np.stack([1e4 * np.exp(np.interp(places[20:532] + move * time, places, stripes)) for time in times])
+
+    during, passed = beams((np.arange(800) + 0.5) / 800), np.exp(-phantom._integrals(rng))
+    counts = rng.poisson(beams(np.arange(20) // 10)), rng.poisson(during * passed)
+    frames = {kind: np.uint16(some[:, None]) for kind, some in zip(("flats", "projections"), counts, strict=True)}
+    return (
+        phantom.settings(flats=20, darks=0, closing_flats=10),
+        frames,
+        *np.float32([counts[1] / during, passed])[:, :, None],
+    )
+
+
+@pytest.mark.parametrize("beam", [(6, 0.1, 0), (12, 0.1, 3), (2, 0.1, 0.5), (1.5, 0.03, 0.5), (0, 0.2, 1)], ids=str)
+def test_interlaced_passes_are_nearer_the_truth_without_the_noise_of_the_change_and_keep_the_bound(beam):
+    settings, frames, transmissions, noiseless = interlaced_in_a_striped_beam(*beam)
+    exact = settings.changed({"tolerance": 0})
+    bare = exact.changed({"flats": 0, "closing_flats": None, "flat_value": 1, "dtype": "float32"})
+    truth = slices_of(bare, {"projections": transmissions})
+    now, before = (distance(slices_of(each, frames), truth) for each in (exact, for_engine("fourier-9", exact)))
+    assert now < before
+    noise = truth[0] - slices_of(bare, {"projections": noiseless})[0]
+    shares, is_in_sectors = shares_of_bound(settings, frames, noise)
+    assert is_in_sectors and (shares < 1).all()
+
+
+def test_interlaced_passes_leave_few_bytes_for_the_closing_flats():
+    settings, frames, *_ = interlaced_in_a_striped_beam(12, 0.1, 3)
+    summing = summed(SectorSum, settings, frames)
+    before = sum(map(len, summing.sectors(0)))
+    assert sum(map(len, summing.close(0).chunks)) < 1.1 * before

@@ -9,10 +9,14 @@ from typing import NamedTuple
 import numpy as np
 
 from slicefarm.engine.flat_field import FlatField, mean_and_excess
+from slicefarm.engine.shrinkage import shrunk
+from slicefarm.model.engines import AsIn10
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.sectors import LEAST_COLUMNS, half_turns, passes
 
 MOST_CHANGE = 8
 """A pixel whose two flats differ by a greater factor, as in a row that lost one series, keeps their plain mean."""
+_SEVERAL_PASSES = 1.5
 
 
 class BeamChange(NamedTuple):
@@ -40,8 +44,29 @@ def halfway(
     usable &= (good[:opening].any(axis=0, keepdims=True) & good[opening:].any(axis=0, keepdims=True)).T
     gain = np.where(usable, 1 / np.sqrt(first * last), field.gain).astype(np.float32)
     shares = (np.array(settings.used("projections")) + 0.5) / settings.angles - 0.5
-    factors = np.where(usable, first / last, 1).astype(np.float32)
-    return field._replace(gain=gain), BeamChange.of(factors, shares.astype(np.float32))
+    factors = np.where(usable, first / last, 1)
+    if _streaks(settings):
+        noise = np.where(usable, _noise_of_change(flats, good, opening) / first, 0)
+        factors = np.where(usable, shrunk(factors, noise).clip(1 / MOST_CHANGE, MOST_CHANGE), 1)
+    return field._replace(gain=gain), BeamChange.of(factors.astype(np.float32), shares.astype(np.float32))
+
+
+def _streaks(settings: ScanSettings) -> bool:
+    """In several passes, neighbouring angles have unlike shares of the change, so its noise draws fine streaks.
+
+    Those would be most of what a wide scan returns after its last frame.
+    """
+    has_passes = passes(settings) > _SEVERAL_PASSES and not half_turns(settings.chosen.angles_deg)
+    return has_passes and settings.columns >= LEAST_COLUMNS and not isinstance(settings, AsIn10)
+
+
+def _noise_of_change(flats: np.ndarray, good: np.ndarray, opening: int) -> np.ndarray:
+    """In counts: like that between the two series' means, from two good opening flats. Without two, it is 0."""
+    if opening < 2:
+        return np.zeros(flats.shape[1:])
+    one, other = flats[np.argsort(good[:opening], axis=0, kind="stable")[-2:], np.arange(flats.shape[1])].astype(float)
+    before, after = good[:opening].sum(axis=0)[:, None], good[opening:].sum(axis=0)[:, None]
+    return np.where(before > 1, (one - other) * np.sqrt((1 / before + 1 / after) / 2), 0)
 
 
 def with_gains_of(opening: FlatField, field: FlatField) -> FlatField:

@@ -70,13 +70,11 @@ def rounded(
     if not 0 < (rms := math.sqrt((coded.squares if coded else _native.sum_of_squares(image)) / image.size)) < math.inf:
         return Rounded(image, 0)
     spent, late = (coded.spent, coded.late) if coded else (0, 0)
-    earlier = _SPENT_MARGIN * (spent * spent + _FLOAT_ERROR * _FLOAT_ERROR * rms * rms) if spent else 0
-    allowed = _left_of_tolerance(image, tolerance, rms, coded, earlier, noise)
+    allowed = _left_of_tolerance(image, tolerance, rms, coded, earlier := _earlier(spent, rms), noise)
     if followed:
         # Late corrections then count against either bound.
         of_rms = _left(tolerance * rms, earlier + _LATE_MARGIN * _LATE_MARGIN * late * late)
-        wanted = max(_left(OF_FOLLOWED_NOISE * followed, earlier), OF_FOLLOWED_NOISE * followed / 2)
-        allowed = max(min(allowed, of_rms), min(wanted, _left(_WITH_LATE_ERRORS * followed, earlier + late * late)))
+        allowed = max(min(allowed, of_rms), _left_of_noise(followed, earlier, late))
     result = image if coded else np.empty_like(image)
     for factor in _STEPS:
         if not _SMALLEST_STEP < factor * allowed < _LARGEST_STEP:
@@ -90,6 +88,32 @@ def rounded(
         if not most_steps < _MOST_STEPS:
             break
     return Rounded(image, 0)
+
+
+def step_in_advance(side: int, coded_rms: float, spent: float, late: float, followed: float) -> float:
+    """For sectors, so that they are rounded as they are decoded, or else 0. Check the pixels with `can_count`.
+
+    Noise of many steps spreads the errors evenly, so they need not be measured.
+    """
+    allowed = _left_of_noise(followed, _earlier(spent, coded_rms), late)
+    step = float(np.float32(min(_STEPS[0] * allowed, _LARGEST_STEP)))
+    is_coarser = allowed > USUAL_TOLERANCE * coded_rms and _SMALLEST_STEP < step < _LARGEST_STEP
+    return step if is_coarser and can_count(2 * (side * coded_rms) * (side * coded_rms), step) else 0
+
+
+def can_count(squares: float, step: float) -> bool:
+    """Whether no pixel has too many steps, even if one has all of this sum of squares."""
+    return math.sqrt(squares) < _MOST_STEPS * step
+
+
+def _earlier(spent: float, rms: float) -> float:
+    """The mean square by which sectors have changed a slice."""
+    return _SPENT_MARGIN * (spent * spent + _FLOAT_ERROR * _FLOAT_ERROR * rms * rms) if spent else 0
+
+
+def _left_of_noise(followed: float, earlier: float, late: float) -> float:
+    wanted = max(_left(OF_FOLLOWED_NOISE * followed, earlier), OF_FOLLOWED_NOISE * followed / 2)
+    return min(wanted, _left(_WITH_LATE_ERRORS * followed, earlier + late * late))
 
 
 def _left_of_tolerance(

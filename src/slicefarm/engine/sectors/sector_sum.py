@@ -14,7 +14,7 @@ from slicefarm.engine.lines import NONE, Lines
 from slicefarm.engine.paganin import Retrieval
 from slicefarm.engine.plan import Plan, plan_for
 from slicefarm.engine.rings import Stripes
-from slicefarm.engine.rounding import Coded, Rounded, rounded
+from slicefarm.engine.rounding import Coded, Rounded, can_count, rounded, step_in_advance
 from slicefarm.engine.sectors import codec
 from slicefarm.engine.sectors.bounds import watched_pairs
 from slicefarm.engine.sectors.bundle import BUNDLE, Bundle, bundles_of
@@ -139,8 +139,13 @@ class SectorSum(Summing):
         spent, coded_rms, late = (closing.scale * math.sqrt(each[row - bundle.sums.start]) for each in energies)
         levels = self._levels[1] * limits_rounding(self._settings), self._to_follow
         noise, followed = (closing.scale * math.sqrt(each[row]) for each in levels)
-        coded = Coded(decode(), spent, coded_rms, decode, late)
-        final = rounded(image, self._settings.rms_tolerance, coded, noise, followed)
+        step = step_in_advance(len(image), coded_rms, spent, late, followed)
+        name = self._threads.instruction_set
+        if step and can_count(codec.decode(sectors, replace(closing, step=step), image, name), step):
+            final = Rounded(image, step)
+        else:
+            coded = Coded(decode(), spent, coded_rms, decode, late)
+            final = rounded(image, self._settings.rms_tolerance, coded, noise, followed)
         if not final.step and (spent or image.any()):
             return None
         return Closed(final, [*sectors, codec.packed(replace(closing, step=final.step))])

@@ -213,7 +213,9 @@ def test_forecasts_go_by_the_packing_that_stores_have_seen():
 def test_slices_that_follow_their_noise_are_expected_to_be_smaller_but_get_all_their_room():
     def accepted(tolerance):
         stage = Stage(workers=64, link_mb_s=500)
-        stage.save(scan := stage.accept("g/a", kestrel(deadline_s=600, flats=20, tolerance=tolerance)))
+        stage.save(
+            scan := stage.accept("g/a", settings(2048, 2048, 300, deadline_s=600, flats=20, tolerance=tolerance))
+        )
         stage.wait(0.2)
         return stage.farm.fleet.meters, scan, stage.farm.statuses.of(scan).time_left_s
 

@@ -10,7 +10,7 @@ from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
 @pytest.mark.parametrize("blank_frames", [[], [100]])
 def test_tiles_sent_during_the_scan_give_the_ordinary_slice_byte_for_byte(blank_frames):
     """The neighbours of a blank frame take its weight at the end, which changes tiles that were sent long before."""
-    settings = synthetic_settings(1, 768, 300)
+    settings = synthetic_settings(1, 768, 300).changed({"tolerance": 1e-4})
     scan, receiver, early = SyntheticScan(settings, 3), Receiver(settings.columns), []
     frames = scan.read_band("projections", range(300), range(1))
     frames[blank_frames] = 0

@@ -128,9 +128,12 @@ def test_both_commands_round_alike_and_record_the_tolerance(scan, local, submit)
     )
     coarse = submit("coarse", scan, "--tolerance", 0.01)[0]
     assert coarse.tobytes() == local(scan, "--tolerance", 0.01)[0].tobytes()
-    for volume, tolerance in [(local(scan)[0], 1e-4), (coarse, 0.01)]:
+    for volume, tolerance in [(local(scan, "--tolerance", 1e-4)[0], 1e-4), (coarse, 0.01)]:
         changes = np.linalg.norm(volume - exact, axis=(1, 2)) / np.linalg.norm(exact, axis=(1, 2))
         assert tolerance / 2 < changes.min() <= changes.max() <= tolerance
+    default, recipe, _ = local(scan)
+    assert "tolerance" not in recipe["settings"] and default.tobytes() == submit("default", scan)[0].tobytes()
+    assert np.linalg.norm(default - exact) > 2e-4 * np.linalg.norm(exact)
 
 
 def test_a_simulation_may_keep_its_centre_secret_in_a_file_and_on_a_cluster(tmp_path, cluster_file, local):

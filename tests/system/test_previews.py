@@ -69,6 +69,7 @@ def test_closing_flats_are_stood_in_for_by_what_has_come_and_the_slices_are_as_e
 
 
 def test_the_groups_last_flats_and_centre_stand_in_and_no_other_groups(farm, client, scan):
+    scan.settings |= {"tolerance": 1e-4}
     farm.run(scan)
     second = dataclasses.replace(scan, name=scan.name + "-2", settings=scan.settings | {"center": None})
     stranger = dataclasses.replace(second, name=f"{uuid.uuid4().hex}/first")
@@ -165,7 +166,7 @@ def test_readers_who_never_stop_and_a_dying_node_change_no_slice(start_farm, sca
 
 def test_a_sum_that_has_only_just_begun_is_helped_out_with_a_sketch(start_farm, scan):
     farm = start_farm(workers=1, gups=0.001)
-    scan.settings |= {"fps": 10, "deadline_s": 3600}
+    scan.settings |= {"fps": 10, "deadline_s": 3600, "tolerance": 1e-4}
     farm.open(scan)
     send(farm, scan, "projections")
     send(farm, scan, "darks", "flats")

@@ -1,15 +1,12 @@
 """What the user says about a file."""
 
-import os
 import re
 from collections.abc import Collection, Mapping
 from typing import Any, Literal
 
-import msgspec
-import numpy as np
 from msgspec import UNSET, UnsetType
 
-from slicefarm.model.errors import invalid
+from slicefarm.model.keywords import converted
 from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.processing import Changes, require_known
 from slicefarm.model.scan import FrameKind
@@ -55,14 +52,4 @@ class Choices(Changes, frozen=True, kw_only=True):
 def choices_of(keywords: Mapping[str, Any], others: Collection[str] = ()) -> Choices:
     """As a program gives them. It may also give the `others`, which are left out."""
     require_known(keywords, [*(name for name in Choices.__struct_fields__ if name != "reused"), *others], "This call")
-    try:
-        own = {name: value for name, value in keywords.items() if name not in others}
-        return msgspec.convert(msgspec.to_builtins(own, enc_hook=_plain), Choices)
-    except (msgspec.ValidationError, TypeError) as error:
-        raise invalid(f"This call has a wrong value: {error}.") from None
-
-
-def _plain(value: Any) -> Any:
-    if isinstance(value, np.ndarray | np.generic | range):
-        return np.asarray(value).tolist()
-    return os.fspath(value)
+    return converted({name: value for name, value in keywords.items() if name not in others}, Choices, "This call")

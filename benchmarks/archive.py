@@ -13,6 +13,7 @@ from benchmarks.flags import chosen, flag, parser_for, run
 from benchmarks.repair import cpu_s_by_role
 from slicefarm.client import Client
 from slicefarm.local.cluster import LocalPlan, local_cluster
+from slicefarm.model.config import WorkerSettings
 from slicefarm.model.recipe import Rerun
 
 
@@ -40,7 +41,12 @@ def measure(plan: Archiving) -> dict[str, float]:
         figures[f"{name}_store_core_s"] = round(cpu_s_by_role(nodes)["store"] - cpu_s, 2)
 
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-        layout = LocalPlan(workers=1, archive_dir=plan.archive_dir or f"{folder}/archive", s3_access=plan.s3_access)
+        layout = LocalPlan(
+            workers=1,
+            archive_dir=plan.archive_dir or f"{folder}/archive",
+            s3_access=plan.s3_access,
+            worker_settings=WorkerSettings(cache_mb=0),
+        )
         with local_cluster(Path(folder), layout) as file, Client.from_file(file) as client:
             nodes, figures = json.loads(file.read_text())["nodes"], dict[str, float]()
             client.begin_archive()

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from slicefarm.local.cluster import local_cluster
+from slicefarm.model.config import WorkerSettings
 from tests import s3, tidying
 from tests.plans import steady_plan
 
@@ -19,6 +20,7 @@ def pytest_configure(config):
     """Puts this environment's `slicefarm` first on PATH, for the tests that run it as a user would."""
     os.environ["PATH"] = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
     config.addinivalue_line("markers", "long: a test of minutes, which `make test` starts first")
+    config.addinivalue_line("markers", "uncached: its workers keep no bands, so its re-runs show what is stored")
     config.pluginmanager.register(tidying)
     config.pluginmanager.register(s3)
 
@@ -39,8 +41,9 @@ def cluster_file(tmp_path_factory):
 
 
 @pytest.fixture
-def start_cluster(tmp_path):
+def start_cluster(tmp_path, request):
     """Starts a cluster for this test alone, from fields of `LocalPlan`, and returns its cluster.json."""
+    usual = {"worker_settings": WorkerSettings(cache_mb=0)} if request.node.get_closest_marker("uncached") else {}
     folders = (tmp_path / f"cluster-{index}" for index in itertools.count())
     with contextlib.ExitStack() as stack:
-        yield lambda **plan: stack.enter_context(local_cluster(next(folders), steady_plan(**plan)))
+        yield lambda **plan: stack.enter_context(local_cluster(next(folders), steady_plan(**usual | plan)))

@@ -48,7 +48,7 @@ class Cluster:
             "ledgers": [node for node in listed if node.role == "ledger"],
             "coordinators": [node for node in listed if node.role == "coordinator"],
             "stores": [node for node in listed if node.role == "store"],
-            "workers": WorkerSettings(cores=1, reserve_mb=0, gups=layout.gups),
+            "workers": WorkerSettings(cores=1, reserve_mb=0, gups=layout.gups, cache_mb=layout.cache_mb),
             "capacities": STATED,
             "placement": layout.placement,
             "task_rows": layout.task_rows,

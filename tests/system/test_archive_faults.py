@@ -20,6 +20,8 @@ from tests.upgrade.test_released_data import reopened
 from tests.upgrade.write_kinds import scan_of
 from tests.waiting import eventually
 
+pytestmark = pytest.mark.uncached
+
 
 def test_an_archive_that_is_replaced_half_way_loses_nothing(start_farm, tmp_path):
     farm = start_farm(archive_dir=(folder := tmp_path / "archive"))

@@ -22,6 +22,8 @@ from tests.system.test_retention import archive, archived, blobs_on
 from tests.system.test_series import begin, finish, random_series, send, volume
 from tests.waiting import eventually
 
+pytestmark = pytest.mark.uncached
+
 
 @contextlib.contextmanager
 def running(folder, **plan):

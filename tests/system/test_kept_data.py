@@ -28,6 +28,8 @@ from tests.system.test_retention import archived, blobs_on, but_winners
 from tests.upgrade.test_released_data import reopened
 from tests.waiting import eventually
 
+pytestmark = pytest.mark.uncached
+
 NEXT_SEARCH_S = 240
 """The leader rests fifty times as long as its last search took, which is long on a busy machine."""
 

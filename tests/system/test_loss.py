@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import psutil
+import pytest
 
 from slicefarm.blobs.format import BLOSC_MAGIC, blosc_chunk, join_blocks
 from tests.system.commands import refusal, succeeds
@@ -15,6 +16,8 @@ from tests.system.scans import random_scan
 from tests.system.test_reruns import as_if_sent, rerun
 from tests.system.test_retention import archived, blobs_on, but_winners
 from tests.waiting import eventually
+
+pytestmark = pytest.mark.uncached
 
 
 def settled(farm, *scans):

@@ -12,6 +12,8 @@ from tests.system.test_reruns import as_if_sent, rerun
 from tests.system.test_retention import archived, blobs_on
 from tests.waiting import eventually
 
+pytestmark = pytest.mark.uncached
+
 
 def manifests(farm, *stores):
     return [blob for blob in blobs_on(farm, *stores) if blob.name.startswith("manifest.")]

@@ -25,6 +25,8 @@ from tests.system.test_retention import archive, archived
 from tests.system.test_series import random_series, send
 from tests.waiting import eventually
 
+pytestmark = pytest.mark.uncached
+
 
 @contextlib.contextmanager
 def running(folder, coordinators, stores=2):

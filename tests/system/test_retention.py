@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from checker.lab.copies import copies_in
@@ -20,6 +21,8 @@ from tests.system.farm import found_in, problem_code, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_reruns import as_if_sent, rerun
 from tests.waiting import eventually
+
+pytestmark = pytest.mark.uncached
 
 
 def blobs_on(farm, *names):

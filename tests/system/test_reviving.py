@@ -26,6 +26,8 @@ from tests.system.test_rebuilding import lose_ledger, running, told_of
 from tests.system.test_retention import archive, archived
 from tests.waiting import eventually
 
+pytestmark = pytest.mark.uncached
+
 with_and_without_a_backup = pytest.mark.parametrize("is_restored", [False, True], ids=["no backup", "a backup"])
 
 

@@ -29,6 +29,9 @@ def pack_frames(shape: _Shape, frames: list[tuple[str, _Bytes]], rows: int, blob
     """Each is a name and its pixels. It lays their blobs end to end. Of each index, it fills in only the ends."""
 
 def is_sound(name: str, shape: _Shape, first_row: int, rows: int, band: _Bytes, /) -> bool: ...
+def size_of_rows(shape: _Shape, rows: int, band: _Bytes, /) -> int:
+    """Of its first ones, as far as it has them."""
+
 def unpack(
     shape: _Shape, bands: list[_Bytes], skipped_rows: int, rows: int, pixels: NDArray[Any] | bytearray, /
 ) -> None: ...

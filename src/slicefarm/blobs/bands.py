@@ -93,6 +93,12 @@ def is_sound(name: str, shape: RowShape, rows: range, band: Band) -> bool:
     return _native.is_sound(name, shape, rows.start, len(rows), band)
 
 
+def some_rows(band: Band, shape: RowShape, skipped: int, rows: int) -> Band:
+    """Without a copy, and not checked."""
+    rest = memoryview(band)[_native.size_of_rows(shape, skipped, band) :]
+    return rest[: _native.size_of_rows(shape, rows, rest)]
+
+
 def unpack_bands(
     bands: Sequence[Band], rows: range, settings: ScanSettings, room: memoryview | None = None
 ) -> NDArray[np.generic]:

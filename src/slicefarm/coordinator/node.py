@@ -184,6 +184,7 @@ class _Coordinator:
                 term.keep_looking_for_frames(),
                 term.keep_waking_stalled_scans(),
                 term.keep_looking_at_stalled_scans(),
+                term.keep_looking_up_kept_scans(),
                 caretaker.run(),
                 keep_clearing(term),
                 keep_saving_unlisted(term),

@@ -56,6 +56,7 @@ _BUILDS_AT_ONCE = 2
 """Each thread takes its turns at the interpreter from the event loop."""
 _LOOK_FOR_FEW_S = 0.3
 _FEW_FRAMES = 64
+_LOOK_UP_KEPT_S = 1.0
 _WAKE_S = 0.05
 STATUS_LAG_S = 1.5
 """Bounds how far a status can trail an acknowledgement."""
@@ -382,6 +383,14 @@ class Term:
             self._complaints.add("Cannot wake stalled scans yet", error)
             if isinstance(error, Problem) and error.status == 503:
                 self.farm.frames.to_load.update(scan_ids)
+
+    async def keep_looking_up_kept_scans(self) -> None:
+        while True:
+            await asyncio.sleep(_LOOK_UP_KEPT_S)
+            if scan_ids := list(self.farm.kept.to_look_up):
+                with self._complaints.noting("Cannot look up the scans that workers keep bands of"):
+                    entries = await asyncio.gather(*map(self.entry, await self.history.named(scan_ids)))
+                    self.farm.kept.looked_up(scan_ids, filter(None, entries))
 
     async def keep_looking_at_stalled_scans(self) -> None:
         """For frames that no store told us of. The first round is quick, since the last leader may have been told."""

@@ -103,6 +103,9 @@ class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     """How much of that is made ready at the start. Defaults to 500 a core."""
     staging_mb: Positive = 600
     """For frames that are fetched and not yet computed."""
+    cache_mb: Annotated[float, msgspec.Meta(ge=0)] | None = None
+    """The most for frames that are kept in case they are needed again. Defaults to 1,000 a core. They only borrow
+    what running scans leave of `memory_mb` and `staging_mb`."""
     gups: Positive | None = None
     """Caps the worker at this many 10^9 updates a second, by burning CPU. That makes a small run compute-bound. It is
     off because it only slows the work, so set it only in tests and benchmarks. See journal/when-to-fetch.md."""

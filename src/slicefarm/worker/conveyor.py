@@ -6,8 +6,9 @@ everywhere. Each stage serves the most urgent job that it can, so a job that wai
 
 import itertools
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Generic, NamedTuple, TypeVar
 
 from slicefarm.blobs.slices import Packed
@@ -17,7 +18,7 @@ from slicefarm.model.engines import for_engine
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import WINDOW_S, Part, ScanNews, WorkerOrders
 from slicefarm.model.scan import FRAME_PACKING, FrameKind
-from slicefarm.model.sectors import is_corrected_late, late_flats, with_found_center
+from slicefarm.model.sectors import late_flats, with_found_center
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 from slicefarm.worker.grids import give_grids
 from slicefarm.worker.job import CHUNKS_AHEAD, LEAST_CHUNK_ANGLES, Job
@@ -25,6 +26,8 @@ from slicefarm.worker.known_scan import KnownScan
 from slicefarm.worker.seats import seat_bundles
 
 Pixels = TypeVar("Pixels")
+_IsKept = Callable[[KnownScan, range, int], bool]
+"""Whether the cache has these rows of the frame at this position."""
 
 MOST_SENDS = 8
 RETRY_S = 0.2
@@ -100,8 +103,8 @@ class Return(Generic[Pixels]):
 
 
 class Conveyor(Generic[Pixels]):
-    def __init__(self, settings: WorkerSettings, stores: int = 1) -> None:
-        self._settings, self._stores = settings, stores
+    def __init__(self, settings: WorkerSettings, stores: int = 1, is_kept: _IsKept = lambda *_: False) -> None:
+        self._settings, self._stores, self._is_kept = settings, stores, is_kept
         self.jobs: dict[Task, Job[Pixels]] = {}
         """The most urgent first."""
         self.scans: dict[str, KnownScan] = {}
@@ -143,7 +146,7 @@ class Conveyor(Generic[Pixels]):
         """
         depth = self._settings.prefetch_chunks
         ahead = CHUNKS_AHEAD if depth is None else depth
-        room = depth is None and self._room_bytes() > 0
+        room = depth is None and self.room_bytes() > 0
         chunks_lined_up = 0.0
         for job in (lane_mates := [job for job in self.jobs.values() if job.scan.from_archive == from_archive]):
             chunk, window = job.chunk_angles, job.chunk_angles * (1 + ahead)
@@ -161,6 +164,16 @@ class Conveyor(Generic[Pixels]):
                 return FetchChunk(job, positions, now_s)
         return None
 
+    def next_kept(self, now_s: float) -> FetchChunk[Pixels] | None:
+        """Frames from the cache. They need no window and no lane, and wait for no others."""
+        for job in filter(self._is_next_kept, self.jobs.values()):
+            window = job.chunk_angles * (1 + CHUNKS_AHEAD)
+            if self.room_bytes() > 0 or (job.computable and job.unfetched[0] < job.position + window):
+                job.fetching.update(positions := job.take_while(partial(self._is_kept, job.scan, job.band)))
+                job.crossed.update(positions)
+                return FetchChunk(job, positions, now_s)
+        return None
+
     def chunk_fetched(self, fetch: FetchChunk[Pixels], frames: Mapping[int, Pixels], now_s: float = -math.inf) -> None:
         """Frames that did not come are asked for again. Until then the job rests, and later ones get its lanes."""
         job = fetch.job
@@ -171,11 +184,6 @@ class Conveyor(Generic[Pixels]):
             job.want(lacking)
             job.rests_until_s = now_s + RETRY_S
         job.transfer_ended(fetch.began_s, now_s, in_vain=not frames)
-        room_bytes = self._room_bytes()
-        for keeper in self.jobs.values():
-            while keeper.kept and len(keeper.kept) * keeper.band_bytes > room_bytes:
-                keeper.kept.popitem()
-            room_bytes -= len(keeper.kept) * keeper.band_bytes
 
     def next_compute(self, speed: Speed) -> ComputeChunk[Pixels] | None:
         """Chunks must be added in the order in which they are handed out."""
@@ -200,10 +208,9 @@ class Conveyor(Generic[Pixels]):
 
     def chunk_computed(self, chunk: ComputeChunk[Pixels]) -> None:
         job, count = chunk.job, len(chunk.frames)
-        added = {position: job.staged.pop(position) for position in job.coming(count)}
+        for position in job.coming(count):
+            del job.staged[position]
         job.computing, job.position = job.computing - count, job.position + count
-        if is_corrected_late(job.settings) and not job.exact_rows:
-            job.kept |= added
 
     def cannot_close(self, batch: Return[Pixels], rows: list[int]) -> None:
         """Some of its rows need another pass over the frames."""
@@ -327,11 +334,11 @@ class Conveyor(Generic[Pixels]):
         return None
 
     def waiting_bytes(self) -> dict[str, tuple[float, float]]:
-        """By scan: what could cross the link now, each way. Frames that have no room or did not come do not count."""
-        waiting, room_bytes = dict.fromkeys(self.scans, (0.0, 0.0)), max(0, self._room_bytes())
+        """By scan: what could cross the link now, each way. Not frames that are kept, have no room or did not come."""
+        waiting, room_bytes = dict.fromkeys(self.scans, (0.0, 0.0)), max(0, self.room_bytes())
         for job in self.jobs.values():
             fetching, returning = waiting[job.scan.id]
-            if not (job.scan.from_archive or job.rests_until_s > max(0, job.fetched_at_s)):
+            if not (job.scan.from_archive or job.rests_until_s > max(0, job.fetched_at_s) or self._is_next_kept(job)):
                 unfetched_bytes = min(room_bytes, len(job.unfetched) * job.band_bytes)
                 fetching += unfetched_bytes * FRAME_PACKING + job.crossing_bytes
             slices = sum(LAST_PART if row in job.cut_rows else 1 for row in job.rows_to_return())
@@ -364,7 +371,11 @@ class Conveyor(Generic[Pixels]):
     def _unclaimed_bytes(self, scan: KnownScan) -> float:
         return scan.windows.returning - sum(r.size_bytes for r in self.returns if r.slices and r.job.scan is scan)
 
-    def _room_bytes(self) -> float:
+    def _is_next_kept(self, job: Job[Pixels]) -> bool:
+        return bool(job.unfetched) and self._is_kept(job.scan, job.band, job.order[job.unfetched[0]][1])
+
+    def room_bytes(self) -> float:
+        """What is left for staging."""
         return self._settings.staging_mb * 1e6 - sum(
             (len(job.staged) + len(job.fetching)) * job.band_bytes for job in self.jobs.values()
         )
@@ -417,7 +428,7 @@ class Conveyor(Generic[Pixels]):
             if not old.position + old.computing and old.settings is not scan.settings:
                 old.choose_method()
             return old
-        return self._new_job(task, scan, parts, old.kept | old.staged if old and old.scan is scan else {})
+        return self._new_job(task, scan, parts, old.staged if old and old.scan is scan else {})
 
     def _new_job(self, task: Task, scan: KnownScan, parts: list[Part], staged: dict[int, Pixels]) -> Job[Pixels]:
         band_bytes = max(len(task.rows), len(scan.band(task))) * scan.settings.row_bytes

@@ -1,4 +1,4 @@
-"""The first stage: gathering some rows of some frames from whichever stores hold them."""
+"""The first stage: gathering some rows of some frames from the cache or whichever stores hold them."""
 
 import asyncio
 import itertools
@@ -15,10 +15,10 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import BandRequest
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages.workers import Usage
-from slicefarm.model.records import blob_name
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
 from slicefarm.net.pool import SILENCE_S
+from slicefarm.worker.band_cache import BandCache
 from slicefarm.worker.known_scan import KnownScan
 
 log = logging.getLogger(__name__)
@@ -27,6 +27,8 @@ Pixels = Band
 """A job's rows of one frame. They stay packed until they are used."""
 
 _LEAST_FROM_THE_ARCHIVE = 8
+_WORTH_A_REQUEST = 1 / 4
+"""If this share of a band is kept, the rows above it and those below it are asked for apart."""
 _OTHER_HOLDERS = ""
 """Stands in a hedge for the second holders of a request's frames, which may be several stores."""
 _ENDING_S = 1.0
@@ -36,8 +38,8 @@ _QUICK_S, _FORGIVEN_S = 0.05, 5.0
 
 
 class Fetcher:
-    def __init__(self, stores: Stores, usage: Usage) -> None:
-        self._stores, self._usage = stores, usage
+    def __init__(self, stores: Stores, usage: Usage, cache: BandCache | None = None) -> None:
+        self._stores, self._usage, self._cache = stores, usage, cache or BandCache()
         hedger = Hedger(is_down=stores.is_down)
         self._hedgers, self._suspects = (hedger, hedger.with_own_budget()), hedger.suspects
         self._latest: dict[str, tuple[float, float]] = {}
@@ -50,7 +52,14 @@ class Fetcher:
         self, scan: KnownScan, rows: range, positions: Sequence[int], ended: Callable[[list[int]], object] = len
     ) -> dict[int, Pixels]:
         """These detector rows of the frames that could be had, by position. `ended` hears of each store's share."""
-        bands: dict[int, Band] = {}
+        ended(list(bands := self._cache.get(scan, rows, positions)))
+        if not (positions := [position for position in positions if position not in bands]):
+            return bands
+        if _WORTH_A_REQUEST * len(rows) <= len(kept := self._cache.longest_run(scan, rows, positions)) < len(rows):
+            runs = filter(None, (range(rows.start, kept.start), kept, range(kept.stop, rows.stop)))
+            parts = await asyncio.gather(*(self.fetch(scan, run, positions) for run in runs))
+            whole = (position for position in positions if all(position in part for part in parts))
+            return bands | {position: b"".join(part[position] for part in parts) for position in whole}
 
         async def fetch_group(store: str, some: list[int]) -> None:
             await self._fetch_group(scan, rows, store, some, bands)
@@ -80,7 +89,7 @@ class Fetcher:
     async def _read(
         self, scan: KnownScan, rows: range, store: str, positions: list[int], bands: dict[int, Band]
     ) -> None:
-        names = [blob_name(scan.slots[position], scan.frames[position].digest) for position in positions]
+        names = list(map(scan.blob_name, positions))
         request = BandRequest(
             scan.owner_id(positions[0]), names, shape := row_shape(scan.settings), rows.start, len(rows)
         )
@@ -98,8 +107,10 @@ class Fetcher:
         for position, name, band in zip(positions, names, answer, strict=True):
             if is_sound(name, shape, rows, band):
                 bands[position] = band
+                self._cache.put(scan, rows, request.scan_id, name, band)
             elif band:
                 self._complaints.add(f"Frames from {store} are damaged on the way", name)
+        self._cache.fit()
 
     def _by_store(self, scan: KnownScan, positions: Iterable[int], avoiding: str | None) -> dict[str, list[int]]:
         """Picks a holder for each frame, preferring the quick and, to keep requests few, those that hold many.

@@ -4,7 +4,7 @@ import array
 import functools
 import heapq
 import itertools
-from collections.abc import Collection, Container, Iterable, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
@@ -63,8 +63,6 @@ class Job(Generic[Pixels]):
     cut_rows: set[int] = field(default_factory=set)
     cutting: set[int] = field(default_factory=set)
     """Rows that have early parts, and rows with one on its way to the stores."""
-    kept: dict[int, Pixels] = field(default_factory=dict)
-    """Frames that are summed in sectors, in case the exact pass needs them. They give way to any that are staged."""
     unclosed_rows: set[int] = field(default_factory=set)
     """Rows that its sums have turned out not to give."""
     exact_rows: frozenset[int] = frozenset()
@@ -101,6 +99,13 @@ class Job(Generic[Pixels]):
         count = min(self.fetch_angles, len(self.unfetched))
         return [self.order[heapq.heappop(self.unfetched)][1] for _ in range(count)]
 
+    def take_while(self, is_kept: Callable[[int], bool]) -> list[int]:
+        """Likewise, of the frames that need not cross the link."""
+        positions = list[int]()
+        while self.unfetched and len(positions) < self.chunk_angles and is_kept(self.order[self.unfetched[0]][1]):
+            positions.append(self.order[heapq.heappop(self.unfetched)][1])
+        return positions
+
     @property
     def can_finish(self) -> bool:
         """Whether sums that were begun with its settings give the slices of the scan as that is known now."""
@@ -135,7 +140,7 @@ class Job(Generic[Pixels]):
         self.exact_rows = frozenset((self.unclosed_rows or self.later_rows) if is_exact else ())
         self.unclosed_rows, self.later_rows = set(), frozenset()
         self.has_begun_again, self.has_strayed, self.has_memory = True, False, False
-        self.position, self.staged, self.kept = 0, self.kept, {}
+        self.position, self.staged = 0, {}
         self.choose_method()
 
     @property

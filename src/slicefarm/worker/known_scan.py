@@ -11,7 +11,7 @@ from slicefarm.model.measured import as_measured, less_many_turns
 from slicefarm.model.messages.work import NamedFrames, Task
 from slicefarm.model.messages.workers import Placing, ScanNews, StandIns, Windows
 from slicefarm.model.recipe import Origin, Sweep, detector_of
-from slicefarm.model.records import Record, inputs_digest, inputs_for
+from slicefarm.model.records import Record, blob_name, inputs_digest, inputs_for
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings, slot
 from slicefarm.model.sectors import late_flats, searched_first, with_found_center
 from slicefarm.model.segments import frame_home
@@ -144,6 +144,9 @@ class KnownScan:
         if placing := self.placing:
             return frame_home(placing.frames_of, self.slots[position])
         return self.origin.scan_id if self.origin else self.id
+
+    def blob_name(self, position: int) -> str:
+        return blob_name(self.slots[position], self.frames[position].digest)
 
     @property
     def home_id(self) -> str:

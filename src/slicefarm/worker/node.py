@@ -41,6 +41,8 @@ from slicefarm.net.cpus import own_cpus
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import Bell, run_together
 from slicefarm.net.rpc import take_call
+from slicefarm.worker.band_cache import BandCache
+from slicefarm.worker.cache_room import CacheRoom
 from slicefarm.worker.checking import Checker
 from slicefarm.worker.computing import Computer
 from slicefarm.worker.conveyor import MOST_SENDS, RETRY_S, ComputeChunk, Conveyor, Cut, FetchChunk, Return
@@ -132,10 +134,12 @@ class _Worker:
         )
         sizes_mb = {"memory_mb": self._memory.sums_bytes / 1e6, "staging_mb": self._memory.staging_bytes / 1e6}
         settings = replace(settings, cores=self._cores, **sizes_mb)
-        self._conveyor = Conveyor[Pixels](settings, len(stores.members.in_zone("tier")))
+        self._cache: BandCache = BandCache(lambda: self._cache_room.size_bytes())
+        self._conveyor = Conveyor[Pixels](settings, len(stores.members.in_zone("tier")), self._cache.holds)
+        self._cache_room: CacheRoom = CacheRoom(self._cache, self._conveyor, settings, self._memory.sums_bytes)
         self._usage, self._news, self._orders = Usage(), Bell(), Bell()
         self._leader, self._stores = leader, stores
-        self._fetcher = Fetcher(self._stores, self._usage)
+        self._fetcher = Fetcher(self._stores, self._usage, self._cache)
         self._scratch, self._spare_bytes = Scratch(settings.limit_share), self._memory.spare_bytes
         self._computer = Computer(self._cores, settings.gups, self._usage, stack, self._scratch, forks)
         self.own_test = OwnTest(self._computer.calibrate)
@@ -183,6 +187,7 @@ class _Worker:
         fetching: Stage[Any] = of_jobs(3 * _FETCH_LANES, next_fetch, self._fetch)
         adding: Stage[Any] = of_jobs(2 * self._cores, next_chunk, self._add, on_threads=True)
         stages: list[Stage[Any]] = [
+            of_jobs(1, lambda: conveyor.next_kept(time.monotonic()), self._take_kept),
             fetching,
             of_jobs(_FETCH_LANES, lambda: conveyor.next_fetch(time.monotonic(), from_archive=True), self._fetch),
             adding,
@@ -205,6 +210,7 @@ class _Worker:
             keep_stepping(stages, self._news, self._time_starvation),
             self._previewer.keep_previewing(self._news),
             self._keep_sending_checks(),
+            self._cache_room.keep_looking(),
             self._reserve_and_keep_calibrating(),
             self.own_test.keep_testing(),
         )
@@ -230,6 +236,7 @@ class _Worker:
             with self._hops.hearing(lambda: self._conveyor.scans):
                 for task, error in self._conveyor.orders_received(orders).items():
                     self._drop(task, error)
+            self._cache_room.orders_received(orders.gone)
             if report.scratch_bytes and not self._scratch.size_bytes:  # These orders still count on its disk.
                 self._give_back_spilled_tasks()
             self._checker.take_over(self._conveyor.jobs.values(), time.monotonic())
@@ -245,7 +252,12 @@ class _Worker:
             if chunk.job.unfetched and chunk.share_to_come:
                 self._news.ring()
 
-        frames = await self._fetcher.fetch(chunk.job.scan, chunk.job.band, chunk.positions, crossed)
+        self._stage(chunk, await self._fetcher.fetch(chunk.job.scan, chunk.job.band, chunk.positions, crossed))
+
+    async def _take_kept(self, chunk: FetchChunk[Pixels]) -> None:
+        self._stage(chunk, self._cache.get(chunk.job.scan, chunk.job.band, chunk.positions))
+
+    def _stage(self, chunk: FetchChunk[Pixels], frames: dict[int, Pixels]) -> None:
         self._hops.passed(chunk.job.scan, "fetched")
         self._checker.staged(chunk.job, frames, time.monotonic())
         self._conveyor.chunk_fetched(chunk, frames, time.monotonic())
@@ -460,6 +472,7 @@ class _Worker:
             waiting_bytes=conveyor.waiting_bytes(),
             early_bytes=self._courier.unsaved_bytes(conveyor.jobs.values()),
             parts=parts,
+            kept=self._cache.whole_rows(),
             term=conveyor.term,
             cursors={scan_id: scan.cursor for scan_id, scan in conveyor.scans.items()},
             usage=self._usage,

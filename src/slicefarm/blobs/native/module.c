@@ -116,6 +116,17 @@ static PyObject *is_sound(PyObject *module, PyObject *arguments) {
     return PyBool_FromLong(sound);
 }
 
+static PyObject *size_of_rows(PyObject *module, PyObject *arguments) {
+    Shape shape;
+    uint32_t rows;
+    Py_buffer band;
+    if (!PyArg_ParseTuple(arguments, "O&Iy*", to_shape, &shape, &rows, &band)) return NULL;
+    size_t end = 0;
+    while (rows--) end += row_size(shape, (const uint8_t *)band.buf + end, band.len - end);
+    PyBuffer_Release(&band);
+    return PyLong_FromSize_t(end);
+}
+
 /* It skips rows in several bands by turns, since each row's size is a miss of the cache. */
 static bool unpack_bands(Shape shape, const Py_buffer *bands, size_t count, size_t skipped, size_t rows, uint8_t *pixels) {
     enum { AT_ONCE = 16 };
@@ -323,6 +334,7 @@ static PyMethodDef methods[] = {
     {"pack", pack, METH_VARARGS},
     {"pack_frames", pack_frames, METH_VARARGS},
     {"is_sound", is_sound, METH_VARARGS},
+    {"size_of_rows", size_of_rows, METH_VARARGS},
     {"unpack", unpack, METH_VARARGS},
     {"unpack_checked", unpack_checked, METH_VARARGS},
     {"read_bands", read_bands, METH_VARARGS},

@@ -24,6 +24,7 @@ from slicefarm.coordinator.core.health.headway import Headway
 from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.health.roll import RollCall
 from slicefarm.coordinator.core.health.slowness import Slowness
+from slicefarm.coordinator.core.kept import KeptScans
 from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.leases.orders import orders_for
 from slicefarm.coordinator.core.leases.staffing import Staffing
@@ -94,6 +95,7 @@ class Farm:
         self.findings, self.forgotten = Findings(), Forgotten(catalog, fleet.stores)
         self.enrolling = Enrolling(config, catalog, fleet, audits, notes, self._unknown_stores)
         self.slowness = Slowness(fleet, config.link_mb_s)
+        self.kept = KeptScans(catalog)
         self.placing = Placing(catalog, fleet)
         self.balancing = Balancing(fleet, audits)
         self.planner = Planner(
@@ -325,7 +327,8 @@ class Farm:
         orders = orders_for(worker, self._catalog.leasable, self._catalog.open, self.fleet, self._term, self.containing)
         homes = {(scan_id := outer_id(news.scan_id)): self.fleet.homes.get(scan_id, []) for news in orders.scans}
         members = self.fleet.members.news_for(worker.report.members)
-        return replace(orders, stores_down=self._stores_to_avoid(), homes=homes, members=members)
+        gone = self.kept.gone(worker)
+        return replace(orders, stores_down=self._stores_to_avoid(), homes=homes, members=members, gone=gone)
 
     def _stores_to_avoid(self) -> list[str]:
         """A slice on a store that this leader's file lacks could not be published."""

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from slicefarm.coordinator.core.catalog_view import Entry
 from slicefarm.coordinator.core.measuring.meters import Meters
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.api import LeaseStatus, StoreStatus, WorkerStatus
@@ -114,6 +115,8 @@ class Worker:
     """Its cores mostly waited for frames between its last two reports."""
     revoked: set[Task] = field(default_factory=set)
     """Tasks that it was told to drop, and may still report."""
+    kept_entries: dict[str, Entry] = field(default_factory=dict)
+    """By id, of the scans in its cache. See `KeptScans`."""
 
     @property
     def late(self) -> bool:

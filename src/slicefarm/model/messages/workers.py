@@ -77,6 +77,8 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     """By scan: its finished sectors that are not saved yet."""
     parts: list[Part] = []
     """Those sent since its last report, or all of them for a new leader."""
+    kept: dict[str, list[tuple[int, int]]] = {}
+    """By the id of each scan in its cache: the ranges of the detector's rows that it has of nearly every frame."""
     leaving: bool = False
     """This is its last report."""
     has_crashed: bool = False
@@ -192,3 +194,5 @@ class WorkerOrders(msgspec.Struct, frozen=True):
     """By scan or series, the stores that should get its slices."""
     members: Changes | None = None
     """Unless the worker knows them."""
+    gone: list[str] | None = None
+    """Those of its `kept` scans that are deleted. A leader of 0.10.0 cannot tell."""

@@ -58,6 +58,8 @@ class Leasing:
         for scan_id, held in fleet.leases_by_scan().items():
             scan = self._catalog.leasable[scan_id]
             for worker, lease in held if scan.reads_archive and not scan.blocked else ():
+                if scan.origin and worker.report.kept.get(scan.origin.scan_id):
+                    continue  # It may have its frames from its cache.
                 band_bytes = scan.settings.band_rows(len(lease.rows)) * scan.settings.row_bytes
                 read[worker.report.boot, lease.task] = reading_bytes(lease.fetched, band_bytes)
         for worker in (worker for worker in fleet.workers.values() if read):

@@ -72,7 +72,7 @@ def draw_plan(rng: random.Random, faults: Collection[str] = TARGETS, work: Colle
         role = rng.choice(TARGETS[kind := rng.choice(kinds)])
         if _has_room_for(step := Step(kind, role, at_s, for_s, rng.getrandbits(32), rng.random() < 0.3), steps):
             steps.append(step)
-    return Plan(layout, chosen, steps, busy_s)
+    return Plan(replace(layout, cache_mb=rng.choice([None, None, 0.05, 0])), chosen, steps, busy_s)
 
 
 def _draw_layout(rng: random.Random) -> Layout:

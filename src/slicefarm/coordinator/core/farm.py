@@ -297,6 +297,7 @@ class Farm:
             scan = self.catalog.open.get(part.scan_id) or self.catalog.volumes.get(part.scan_id)
             if isinstance(scan, Scan) and part.holders and all(store in self.fleet.stores for store in part.holders):
                 scan.parts.add(part)
+                scan.pacing.sending.add(report.boot)
         if report.fails_own_test and report.boot in self.fleet.workers and not self.logbook.is_set_aside(report.boot):
             self.publishing.set_aside(report.boot, "failing its own test. Re-run the scans of its last minutes")
         return self._leasing.renew(report, set_aside=self.logbook.is_set_aside(report.boot))

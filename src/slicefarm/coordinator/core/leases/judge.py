@@ -2,9 +2,11 @@
 
 A lease is *late* if quicker workers could do its rows from the start, and be done clearly sooner. Others then back it
 up. Whatever slows all workers, such as the link or a store, makes none quicker than another, and so repeats nothing.
+A backup shares the link with the rest of its scan, so it cannot end before all of that has crossed.
 
 While a scan has time, quicker means three times as quick, and nobody counts as quicker than is usual for that scan.
-Once its deadline is at risk, a quarter is enough, however few are so quick. That repeats a row only once.
+Once its deadline is at risk, a quarter is enough, however few are so quick. That repeats a row only once, and never
+that of a worker which queues for a full link.
 
 A verdict is put off for as long as that costs nothing, since the worker may yet catch up.
 """
@@ -12,9 +14,10 @@ A verdict is put off for as long as that costs nothing, since the worker may yet
 import functools
 import itertools
 import math
+import operator
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Callable, Container, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import astuple
@@ -23,7 +26,9 @@ from slicefarm.coordinator.core.costs import USABLE, Costs, able_to_take
 from slicefarm.coordinator.core.fleet import LATENCY_S, LEASE_S, Fleet, Lease, Worker
 from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.leases.pacing import FORGET_S, IN_VAIN_S, Pace
+from slicefarm.coordinator.core.leases.windows import FULL
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.engine.estimates import LAST_PART
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.workers import WINDOW_S
 from slicefarm.model.scan import FRAME_PACKING, USUAL_DEADLINE_S
@@ -67,11 +72,11 @@ class Judge:
         self._done = {
             w: (w.report.usage.updates, w.report.usage.returned_bytes) for w in fleet.workers.values() if w.leases
         }
-        moving = {
-            (w, stage) for w, now in self._done.items() for stage in (0, 1) if now[stage] > before.get(w, now)[stage]
+        moved = {
+            (w, stage): now[stage] - before.get(w, now)[stage] for w, now in self._done.items() for stage in (0, 1)
         }
         for race in races:
-            race.observe(elapsed_s, used_s, moving)
+            race.observe(elapsed_s, used_s, moved)
         overall = [[pace.slowness() for race in races for pace in race.tried(stage)] for stage in (0, 1)]
         usual = [statistics.median_low(each) if len(each) > 2 else 1 for each in overall]
         speeds = [worker.report.speed for worker in fleet.healthy_workers()] if races else []
@@ -100,8 +105,9 @@ class _Runner(NamedTuple):
             0, int(min((spare_s - left_s) / self.slice_s, (spare_s - self.busy_s) / (self.row_s + self.slice_s)))
         )
 
-    def outruns(self, other: "_Runner", times: float) -> bool:
-        return times * self.row_s < other.row_s or times * self.slice_s < other.slice_s
+    def outruns(self, other: "_Runner", times: float, left_s: float) -> bool:
+        """Slow summing does not matter in one whose sums keep up with the frames, or are done."""
+        return (other.busy_s > left_s and times * self.row_s < other.row_s) or times * self.slice_s < other.slice_s
 
 
 class _Race:
@@ -116,19 +122,24 @@ class _Race:
             if fleet.is_healthy(worker):
                 self._own.setdefault(worker, []).append(lease)
         self._left_s, self._usual, self._rates = scan.arrival.left_s, [1.0, 1.0], fleet.transfer_rates()
+        self._unsent = LAST_PART if scan.parts.in_order else 1
+        """Of a slice, at the end."""
         self._patience_s = _TRYING_OTHERS * min(scan.settings.deadline_s, USUAL_DEADLINE_S)
         self._forbearance_s = min(_USUAL_PAUSES * fleet.usual_pause_s, IN_VAIN_S, self._patience_s) * bool(scan.placing)
 
     def observe(
-        self, elapsed_s: float, used_s: dict[tuple[Worker, int], float], moving: Container[tuple[Worker, int]]
+        self, elapsed_s: float, used_s: dict[tuple[Worker, int], float], moved: Mapping[tuple[Worker, int], float]
     ) -> None:
         """`used_s` is how much of that time each worker's stages have given to earlier scans.
 
-        That misses the volumes which are not judged, or end between two looks. So a young volume that a `moving` stage
-        has done nothing for is taken to wait its turn.
+        That misses the volumes which are not judged, or end between two looks. So a young volume is taken to wait its
+        turn at a stage that has `moved` for any scan. That is in updates, or in bytes returned.
         """
         scan, fleet, pacing = self._scan, self._fleet, self._pacing
         before, pacing.slices = pacing.slices, Counter(scan.publishers.values())
+        sending, pacing.sending = pacing.sending, set()
+        flows = zip(fleet.meters.link_flows(lately=True), self._rates, strict=True)
+        is_full = [flow > FULL * rate for flow, rate in flows]
         references = scan.settings.position("projections", 0)
         for worker in self._own.keys() | {w for boot in pacing.slices if (w := fleet.workers.get(boot))}:
             leases, boot, windows = self._own.get(worker, []), worker.report.boot, fleet.windows_of(scan, worker)
@@ -141,20 +152,25 @@ class _Race:
                 step_s = max(step_s, summing.summing_s(rows, 1), summing.fetching_s(rows, _CHUNK_ANGLES))
                 lease.steps, lease.had_fetched = steps, lease.fetched
             used_s[worker, 0] += fetched_s  # One frame holds up those that came after it.
-            slice_s, is_silent = self._costs(worker, 1).returning_s, fleet.now_s - worker.heard_s > 2 * fleet.hold_s
+            returning, is_silent = self._costs(worker, 1), fleet.now_s - worker.heard_s > 2 * fleet.hold_s
             is_due = (
                 windows.fetching > 1
                 and any(e.is_behind(scan) or (is_silent and not e.is_summed(scan)) for e in leases),
                 windows.returning > 1 and not scan.waits and any(lease.is_summed(scan) for lease in leases),
             )
-            returned_s = slice_s * (slices := max(0, pacing.slices.get(boot, 0) - before.get(boot, 0)))
+            slices, slice_s = max(0, pacing.slices.get(boot, 0) - before.get(boot, 0)), returning.returning_s
+            returned_s = slices * slice_s
+            if boot in sending and is_due[1]:  # Sectors that the link has held back go before any slice.
+                returned_s = max(returned_s, moved.get((worker, 1), 0) / self._unsent / returning.bytes_per_s)
             if slices and boot not in pacing.returning:  # A short task can end between two looks.
                 summed_s = max(summed_s, summing.summing_s(slices, scan.settings.angles))
             (pacing.returning.add if any(e.is_summed(scan) for e in leases) else pacing.returning.discard)(boot)
             for stage, done in enumerate([(summed_s, step_s or math.inf), (returned_s, slice_s)]):
                 is_timed = is_due[stage] and not scan.blocked
-                (pace := pacing.paces[boot][stage]).observe(max(0, elapsed_s - used_s[worker, stage]) * is_timed, *done)
-                if scan.placing and (worker, stage) in moving and pace.total_s < self._patience_s:
+                pace, needs_link = pacing.paces[boot][stage], worker.report.behind_link and (stage or worker.is_starved)
+                pace.is_queued = bool(is_timed and needs_link and is_full[stage])
+                pace.observe(max(0, elapsed_s - used_s[worker, stage]) * is_timed, *done)
+                if scan.placing and moved.get((worker, stage)) and pace.total_s < self._patience_s:
                     pace.idle_s = 0
                 used_s[worker, stage] += elapsed_s if is_timed and not scan.reads_archive else done[0]
         if not scan.unsaved:
@@ -217,49 +233,57 @@ class _Race:
         sound = {worker: [lease for lease in leases if not lease.late] for worker, leases in self._own.items()}
 
         def least_slowness(worker: Worker) -> list[float]:
-            return [pace.slowness(LATENCY_S + fleet.hold_s) for pace in self._pacing.paces[worker.report.boot]]
+            return [pace.least_slowness(LATENCY_S + fleet.hold_s) for pace in self._pacing.paces[worker.report.boot]]
 
-        def may_be_slow(worker: Worker) -> bool:
+        def may_be_outrun(worker: Worker, times: float, others: Sequence[float]) -> bool:
+            """By the fastest worker, at that slowness. A smaller window than theirs is not its own doing."""
             gups = worker.report.speed.gups(columns := scan.settings.columns)
-            return max(least_slowness(worker)) * fastest.gups(columns) > _SLOWER_AT_RISK * gups
+            return max(map(operator.truediv, least_slowness(worker), others)) * fastest.gups(columns) > times * gups
 
-        runners = {w: self._runner(w, leases) for w, leases in sound.items() if leases and may_be_slow(w)}
+        suspects = (w for w, leases in sound.items() if leases and may_be_outrun(w, _SLOWER_AT_RISK, (1, 1)))
+        runners = {worker: self._runner(worker, sound[worker]) for worker in suspects}
         waiting_rows = len(scan.unpublished - self._covered()) if runners else 0
         in_time_s = USABLE * scan.settings.deadline_s - (0 if scan.unsaved else fleet.now_s - scan.silent_since_s)
         field = functools.cache(functools.partial(self._rivals, sound))
+        crossing_bytes = functools.cache(self._crossing_bytes)
         # Their pace is unknown, so they put the deadline at risk only once the others could soon no longer save it.
         halted = {w for w in runners if any(pace.idle_s > LATENCY_S for pace in self._pacing.paces[w.report.boot])}
         for worker in sorted(runners, key=lambda worker: -runners[worker].end_s(left_s)):
             if (tail_s := runners[worker].end_s(left_s) - left_s) <= _SOONER_S:
                 return
             leases, paces = sound[worker], self._pacing.paces[worker.report.boot]
-            is_at_risk = tail_s > in_time_s or max(pace.idle_s for pace in paces) > USUAL_DEADLINE_S
+            is_at_risk = tail_s > in_time_s and not any(pace.is_queued for pace in paces)
+            is_at_risk |= max(pace.idle_s for pace in paces) > USUAL_DEADLINE_S
             is_at_risk &= not held_up and any(self._pacing.repeated.isdisjoint(lease.rows) for lease in leases)
             if is_at_risk and worker in halted and max(pace.idle_s for pace in paces) < USUAL_DEADLINE_S:
                 spare_rows = (
                     each.more_rows_by(left_s + in_time_s - self._patience_s, left_s) for each in field(True, False)[0]
                 )
                 is_at_risk = waiting_rows + sum(runners[other].rows for other in halted) > sum(spare_rows)
-            view = is_at_risk, is_at_risk and max(pace.total_s for pace in paces) > self._patience_s
-            rivals, best = field(*view)
+            if not (is_at_risk or may_be_outrun(worker, _SLOWER, self._usual)):
+                continue
             at_best = self._runner(worker, leases, least := least_slowness(worker))
             if max(least) == 1 and at_best.end_s(left_s) - left_s <= _SOONER_S:
                 continue  # Only latency makes its tail seem long.
-            if not best.outruns(at_best, times := _SLOWER_AT_RISK if is_at_risk else _SLOWER):
-                continue
-            quicker = [rival for rival in rivals if rival.outruns(at_best, times)]
+            times = _SLOWER_AT_RISK if is_at_risk else _SLOWER
+            view = is_at_risk, is_at_risk and max(pace.total_s for pace in paces) > self._patience_s
             for lease in sorted(leases, key=lambda lease: lease.done):
                 if is_at_risk and not self._pacing.repeated.isdisjoint(lease.rows):
                     continue
                 tail_s = self._runner(worker, leases).end_s(left_s) - left_s
                 limit_s = min(max(_SOONER * tail_s, in_time_s * is_at_risk), tail_s - _SOONER_S)
                 rows = waiting_rows + len(scan.unpublished.intersection(lease.rows))
-                on_link_s = self._on_link_s(rows, len(lease.rows))
-                if on_link_s > limit_s or rows > sum(rival.more_rows_by(left_s + limit_s, left_s) for rival in quicker):
+                if self._on_link_s(rows, len(lease.rows), crossing_bytes()) > limit_s:
+                    break
+                rivals, best = field(*view)
+                if not best.outruns(at_best, times, left_s):
+                    break
+                quicker = (rival for rival in rivals if rival.outruns(at_best, times, left_s))
+                if rows > sum(rival.more_rows_by(left_s + limit_s, left_s) for rival in quicker):
                     break
                 waiting_rows = rows
                 leases.remove(lease)
-                yield worker, lease, best.outruns(at_best, _SLOWER)
+                yield worker, lease, best.outruns(at_best, _SLOWER, left_s)
 
     def _doubting_s(self, worker: Worker) -> float:
         """For how long it must seem late. Waiting costs nothing while others fill the link, or the end is far off."""
@@ -270,13 +294,22 @@ class _Race:
         queued_s = max(sum(sizes[way] for sizes in waiting) / self._rates[way] for way in (0, 1))
         return max(_CONFIRM_S, min(max(queued_s, self._left_s) / 2, LEASE_S))
 
-    def _on_link_s(self, rows: int, height: int) -> float:
+    def _crossing_bytes(self) -> tuple[float, float]:
+        """What the scan's leases have yet to fetch over the link, and to return over it."""
+        scan, settings, rows, bands = self._scan, self._scan.settings, set[int](), 0.0
+        for worker, lease in self._held:
+            if worker.report.behind_link and not lease.late:
+                bands += settings.band_rows(len(lease.rows)) * max(0, settings.frames - lease.fetched)
+                rows.update(lease.rows)
+        returning_bytes = len(scan.unpublished & rows) * self._unsent * settings.packed_slice_bytes
+        return bands * settings.row_bytes * FRAME_PACKING, returning_bytes
+
+    def _on_link_s(self, rows: int, height: int, crossing_bytes: tuple[float, float]) -> float:
         """The least tail that the link allows, if so many rows are begun in tasks of that height."""
         settings = self._scan.settings
-        fetched_bytes = (
-            rows / height * settings.band_rows(height) * settings.row_bytes * settings.frames * FRAME_PACKING
-        )
-        return max(fetched_bytes / self._rates[0] - self._left_s, rows * settings.packed_slice_bytes / self._rates[1])
+        again_bytes = rows / height * settings.band_rows(height) * settings.row_bytes * settings.frames * FRAME_PACKING
+        returning_bytes = max(crossing_bytes[1], rows * self._unsent * settings.packed_slice_bytes)
+        return max((crossing_bytes[0] + again_bytes) / self._rates[0] - self._left_s, returning_bytes / self._rates[1])
 
     def _rivals(self, sound: dict[Worker, list[Lease]], at_risk: bool, hopeful: bool) -> tuple[list[_Runner], _Runner]:
         """Those that could take rows, and one with the best of their paces."""
@@ -322,4 +355,5 @@ class _Race:
         windows = self._fleet.windows_of(self._scan, worker)
         granted_bytes = windows.returning if stage else windows.fetching
         share = self._rates[stage] / max(1, len(self._own))
-        return Costs.of(self._scan, worker.report, granted_bytes / WINDOW_S if granted_bytes > 1 else share)
+        rate = granted_bytes / WINDOW_S if granted_bytes > 1 else share
+        return Costs.of(self._scan, worker.report, rate / self._unsent if stage else rate)

@@ -13,6 +13,8 @@ IN_VAIN_S = 4.0
 FORGET_S = 30.0
 """A verdict lapses after so long, since whatever it passed over may get no turn in which to disprove it."""
 _REMEMBERED_S = 3.0
+_UNLUCKY = 4
+"""A connection can get so many times less of a full link than the others, for seconds on end."""
 
 
 @dataclass(slots=True)
@@ -24,7 +26,11 @@ class Pace:
     total_s: float = 0
     step_s: float = math.inf
     """What the least progress that would show should take."""
+    is_queued: bool = False
+    """It needs the link just now, and that is full."""
     _took_s: float = 0
+    _queued_s: float = 0
+    """The part of that for which it was queued."""
     _expected_s: float = 0
 
     def observe(self, elapsed_s: float, done_s: float, step_s: float) -> None:
@@ -33,11 +39,15 @@ class Pace:
         if done_s:
             kept = math.exp(-max(self.idle_s, done_s) / _REMEMBERED_S)
             self._took_s, self._expected_s = kept * self._took_s + self.idle_s, kept * self._expected_s + done_s
-            self.idle_s = 0
+            self._queued_s, self.idle_s = kept * self._queued_s + self.is_queued * self.idle_s, 0
 
-    def slowness(self, grace_s: float = 0) -> float:
-        """How many times as long as expected it takes, if so much of that time was only latency."""
-        lately_s = self._took_s * (1 - grace_s / max(grace_s, self.total_s, 1e-9))
+    def slowness(self) -> float:
+        """How many times as long as expected it takes."""
+        return max(1, self._took_s / (self._expected_s or math.inf), self.idle_s / self.step_s)
+
+    def least_slowness(self, grace_s: float) -> float:
+        """If so much of that time was only latency, and it had bad luck whenever it was queued."""
+        lately_s = (self._took_s - self._queued_s * (1 - 1 / _UNLUCKY)) * (1 - grace_s / max(grace_s, self.total_s))
         return max(1, lately_s / (self._expected_s or math.inf), (self.idle_s - grace_s) / self.step_s)
 
 
@@ -49,6 +59,8 @@ class Pacing:
         """By a worker's boot: how many it had published at the last look."""
         self.returning: set[str] = set()
         """The boots of those that had finished sums then."""
+        self.sending: set[str] = set()
+        """The boots of those that have saved early parts since."""
         self.doubted_s: dict[str, float] = {}
         self.shunned_s: dict[str, float] = {}
         """By a worker's boot: since when it has seemed late, and until when it gets no more of the rows."""

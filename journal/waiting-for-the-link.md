@@ -1,0 +1,33 @@
+# Waiting for the link is not being slow
+
+## Problem
+
+[At full size](where-the-time-goes.md), 363 backups repeated 61% of a half acquisition's updates with no fault, and those of a full turn and a phase scan were the last to end.
+No scenario had shown that. Their workers fetched for free, and each got an exactly equal part of the way back.
+
+`tests/coordinator/link_stage.py` has workers of unequal speed that fetch, add, close and return within their windows. The link carries 85% of its stated rate, and each worker's part of it has a random factor that changes about every 2 s.
+With the old judge, it repeats 29% of a half acquisition.
+
+## Causes, and what each change gave
+
+These are shares of the adding that were repeated, for two seeds, on 12 or 24 such workers whose speeds differ twofold. Each row adds to the one before.
+
+| Change | A half acquisition, with a deadline of 70 s | Half a turn, on 40% of its link |
+|---|---|---|
+| None | 29%, 28% | 17%, 2.5% |
+| A backup's time on the link counts all that its scan has left to cross. Sums that are done cannot be outrun. Sectors count as progress | Not run apart | 10%, 2.5% |
+| Time on a full link counts a quarter, once the worker has got something done in it | 29%, 28% | 0, 0 |
+| That also holds when the deadline is at risk | 4.2%, 3.9% | |
+| A worker that queues for a full link puts no deadline at risk | 0, 0 | 0, 0 |
+
+**The storm came from the deadline.** A tail of 42 s is near a deadline of 60. So any worker that was unlucky for a few seconds seemed to put it at risk, and then a quarter slower was enough.
+With a deadline of 600 s, the old judge repeats at most 4% of the same scan.
+
+A worker that gets nothing done is judged as soon as before, since only time that ends in progress is excused. With speeds that differ fourfold, one worker of twelve is still backed up in some runs.
+
+## What failed
+
+- **Doubting a moving worker for as long as the others' slices fill the link.** Verdicts then came in the scan's last seconds, from a slowness that was remembered from before.
+- **The real nodes in the simulator**, with 16 workers and 100 MB of frames. Its link is one fair queue, so it repeated only 2.7% of a half acquisition, and took minutes.
+
+None of this has run at full size.

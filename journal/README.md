@@ -62,6 +62,7 @@ describe it as it is.
 - [windows](windows.md): Granting the link before bytes move, and the stores' capacity.
 - [long-rows](long-rows.md): Deadlines of scans with few, long rows.
 - [one-judge](one-judge.md): One estimate of the finish, in place of five judges of bad work.
+- [waiting-for-the-link](waiting-for-the-link.md): Why a full link made sound workers look late.
 - [admitting-series-and-small-scans](admitting-series-and-small-scans.md): Series, small scans, full turns, and why memory is still lent.
 - [forecasts-and-short-scans](forecasts-and-short-scans.md): Three reports about the scheduler that are no bugs.
 - [repeats](repeats.md): Repeating work only for those who have stopped.

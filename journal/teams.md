@@ -46,3 +46,11 @@ what was deleted went to windows, layers and the stores' costs.
 - A scan counted as having closing flats once its flats were 0.3 s out of order. On real machines the first flats wait longer than that for
   their handshakes, so ordinary scans were cut into tasks of 8 rows. Workers' CPU rose from 577 to 710 core-seconds. The allowance is now 2 s.
 - Rows were shared as if only the link limited the return. Where finishing slices is the limit, the slowest machine set the tail.
+
+## Steps of four rows
+
+Live scans in sectors were dealt in whole bundles of 16, and [ten of the twelve last workers](where-the-time-goes.md) had 48 rows on two cores. At full size, workers with 16, 32 and 48 rows closed them in 0.55, 0.95 and 1.45 s.
+Among those with 32, that time fell with the speed that they reported, by a power of 0.3 to 0.9. So the speed of adding stands in for that of closing, which a worker could measure only at a scan's end.
+
+Shares are now in proportion to that speed, in steps of four rows for each core. A two-core worker closes 36 rows no sooner than 40, so plain steps of four would gain nothing more.
+For 64 two-core workers that differ twofold, the busiest one now has under 1.14 times the even time, on paper. With whole bundles it had 48 rows, and so two bundles on one core. This has not run at full size.

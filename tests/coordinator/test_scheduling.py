@@ -10,12 +10,16 @@ from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import Stage, kestrel, settings, worker_report
 
 
-def test_a_live_scan_in_sectors_is_shared_in_equal_whole_bundles_among_workers_that_differ_a_little():
-    stage = Stage(workers=64, link_mb_s=1000)
-    stage.workers = {name: {"speed": Speed(1.3e8 + 2e6 * number)} for number, name in enumerate(stage.workers)}
+@pytest.mark.parametrize(("cores", "rows", "most_uneven"), [(1, 2048, 1.07), (2, 2048, 1.14), (4, 1024, 1.07)])
+def test_a_live_scan_in_sectors_is_shared_by_speed_in_steps_of_four_rows_for_each_core(cores, rows, most_uneven):
+    stage = Stage(workers=(count := 64 if cores < 4 else 6), link_mb_s=4000)
+    speeds = {name: 5e7 * (1 + number / count) for number, name in enumerate(stage.workers)}
+    stage.workers = {name: {"speed": Speed(speed), "cores": cores} for name, speed in speeds.items()}
     stage.wait(0.2)
-    stage.accept("g/a", kestrel())
-    assert {len(stage.rows(name)) for name in stage.workers} <= {0, 32, 48}
+    stage.accept("g/a", settings(rows, 2048, 3000, deadline_s=600))
+    heights = {name: len(stage.rows(name)) for name in stage.workers}
+    assert sum(heights.values()) == rows and all(height % (4 * cores) == 0 for height in heights.values())
+    assert max(heights[name] / speeds[name] for name in speeds) < most_uneven * rows / sum(speeds.values())
 
 
 def test_the_slowest_worker_leaves_a_bundle_of_a_scan_with_late_corrections_to_the_fastest():

@@ -11,7 +11,6 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine.estimates import first_cut
 from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.scan import FRAME_PACKING, ScanSettings
-from slicefarm.model.sectors import BUNDLE
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 
 LOOKAHEAD_S = 1.5
@@ -132,10 +131,6 @@ def fewest_shares(
     fewest = max(math.ceil(rows / most_rows), min(safe, rows, len(ahead_s)))
     most = max(fewest, min(rows, len(ahead_s)))
     counts = {math.ceil(fewest * 1.15**step) for step in range(math.ceil(math.log(most / fewest, 1.15)))}
-    if scan.in_sectors and not settings.margin_rows:  # Whole bundles, if there are the workers for that.
-        counts = {
-            min(most, math.ceil(rows / (rows // n // BUNDLE * BUNDLE))) if rows // n >= BUNDLE else n for n in counts
-        }
     counts.add(most)
     if settings.margin_rows and scan.unsaved and not is_cold:  # Spare cores must not cost a link that is surely full.
         likely_best = min(sorted(counts), key=lambda shares: tail_s(shares, 1, 1))

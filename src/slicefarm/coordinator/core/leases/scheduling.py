@@ -36,7 +36,7 @@ from slicefarm.coordinator.core.queued import Containing
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.engine.estimates import LAST_PART
 from slicefarm.model.messages.work import Task
-from slicefarm.model.sectors import BUNDLE, is_corrected_late
+from slicefarm.model.sectors import BUNDLE
 from slicefarm.model.speed import Speed
 
 _KEEPING_UP = 0.8
@@ -47,9 +47,11 @@ _LONGEST_TASK = 0.1
 """Of the deadline. Thin bands cost the stores more, but a task cannot be shared out again if the plan changes."""
 _CLEARLY_SLOWER = 2
 _NEARLY_AS_TALL = 0.75
-_UNITS_A_SHARE = 8
+_UNITS_A_SHARE, _LEAST_ROUNDS = 8, 2
 _GROUP_ROWS = 8
 """The engine adds this many rows together for less than they would cost apart."""
+_STEP_ROWS = 4
+"""A worker shares rows in sectors among its cores in such steps. Fewer would take nearly as long."""
 _MOST_BAND_BYTES = 1 << 19
 
 
@@ -247,13 +249,7 @@ class _Deal:
         }
         is_tall = height >= _UNITS_A_SHARE * _GROUP_ROWS  # Otherwise too much would be left to return at the end.
         unit = group = min(rows_s, key=rows_s.__getitem__) if is_tall else _GROUP_ROWS
-        least = _GROUP_ROWS // 2 if self._scan.in_sectors else 1  # A lower bundle takes nearly as long.
-        if (
-            self._scan.in_sectors
-            and not (self._leases or self._ready_angles or self._scan.is_cold)
-            and -height % BUNDLE < least
-        ):
-            return BUNDLE, BUNDLE, BUNDLE * max(1, _MOST_BAND_BYTES // BUNDLE // settings.row_bytes)
+        least = _STEP_ROWS if self._scan.in_sectors else 1
         while unit > 1 and ((unit > least and _UNITS_A_SHARE * unit > height) or unit * rows_s[group] > _TASK_S):
             unit //= 2
         at_once = settings.angles if self._scan.is_cold else self._ready_angles
@@ -262,7 +258,7 @@ class _Deal:
 
     def _quotas(self, team: list[Load], ahead_s: dict[Load, float], units: int, unit: int) -> list[int]:
         """So that all would finish together. While workers keep up, only returning is left to even out."""
-        by_speed = unit >= BUNDLE and is_corrected_late(self._settings)  # Noise is too small to move a whole bundle.
+        by_speed = self._scan.in_sectors and bool(self._scan.unsaved) and not self._scan.is_cold  # Closing is left.
         costs = [Costs.of(self._scan, load.worker.report, self._share * (1 + by_speed)) for load in team]
         returning_s, not_before_s = self._returning_s(team, by_speed), self._left_s * self._scan.is_cold
         summing_s = np.array([cost.summing_s(unit, self._settings.angles) for cost in costs])
@@ -272,18 +268,26 @@ class _Deal:
         if self._scan.unsaved and not self._scan.is_cold:
             room = self._safe_units(team, ahead_s, units, unit, room)
 
+        # A worker closes no sooner for giving only some of its cores a step less.
+        rounds = np.array([max(1, _STEP_ROWS * load.worker.report.cores // unit) for load in team])
+        if not by_speed or units < _LEAST_ROUNDS * rounds.sum():
+            rounds[:] = 1
+
         def done_by(end_s: float) -> NDArray[np.float64]:
             summed = (end_s - free_at_s) / (summing_s + unit * returning_s)
             returned = (end_s - held_s - _KEEPING_UP * self._left_s) / (unit * returning_s)
-            done: NDArray[np.float64] = np.floor(np.minimum(summed, returned)).clip(0, room)
+            done: NDArray[np.float64] = np.floor(np.minimum(summed, returned // rounds * rounds)).clip(0, room)
             return done
 
-        early_s, late_s = 0.0, self._left_s + free_at_s.max() + (units + 1) * (summing_s + unit * returning_s).max()
+        early_s, late_s = (
+            0.0,
+            self._left_s + free_at_s.max() + (units + rounds.max()) * (summing_s + unit * returning_s).max(),
+        )
         while late_s - early_s > returning_s.min() / 100:
             middle_s = (early_s + late_s) / 2
             early_s, late_s = (early_s, middle_s) if done_by(middle_s).sum() >= units else (middle_s, late_s)
         sure, tied = done_by(early_s), done_by(late_s) - done_by(early_s)
-        return [int(each) for each in sure + tied * (tied.cumsum() - tied < units - sure.sum())]
+        return [int(each) for each in sure + (units - sure.sum() - tied.cumsum() + tied).clip(0, tied)]
 
     def _safe_units(
         self, team: list[Load], ahead_s: dict[Load, float], units: int, unit: int, room: NDArray[np.float64]

@@ -14,7 +14,6 @@ A verdict is put off for as long as that costs nothing, since the worker may yet
 import functools
 import itertools
 import math
-import operator
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -238,7 +237,8 @@ class _Race:
         def may_be_outrun(worker: Worker, times: float, others: Sequence[float]) -> bool:
             """By the fastest worker, at that slowness. A smaller window than theirs is not its own doing."""
             gups = worker.report.speed.gups(columns := scan.settings.columns)
-            return max(map(operator.truediv, least_slowness(worker), others)) * fastest.gups(columns) > times * gups
+            slower = max(own / other for own, other in zip(least_slowness(worker), others, strict=True))
+            return slower * fastest.gups(columns) > times * gups
 
         suspects = (w for w, leases in sound.items() if leases and may_be_outrun(w, _SLOWER_AT_RISK, (1, 1)))
         runners = {worker: self._runner(worker, sound[worker]) for worker in suspects}

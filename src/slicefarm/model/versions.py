@@ -12,7 +12,7 @@ version by *finalising* the upgrade. Versions are numbered like the formats of f
 7   A series may have `earlier_projections`, `absent_projections` and incomplete re-runs. The engine is `fourier-9`.
     This is release 0.10.0.
 8   The engine is `fourier-10`. All nodes save the same sidecars, and stores keep each other's receipts.
-    A new scan is bound to one acquisition.
+    A new scan is bound to one acquisition, and workers hear of its last frames before their records.
     A standby appeals to a leader that nodes cannot reach.
 """
 

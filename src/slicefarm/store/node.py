@@ -39,6 +39,7 @@ from slicefarm.store.keeping.tombstones import Tombstones
 from slicefarm.store.measuring.heartbeat import Outbox, keep_reporting, keep_timing_link
 from slicefarm.store.measuring.probes import ProbeService
 from slicefarm.store.receiving.intake import Intake
+from slicefarm.store.receiving.pending import tell_pending
 from slicefarm.store.saving.commits import Committer
 from slicefarm.store.saving.copies import CopyWriter
 from slicefarm.store.saving.drains import Drains
@@ -95,7 +96,8 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
             disk.version = lambda: stores.handshake.version
             writer = CopyWriter(node, disk, stores, Drains(ledger.transact, config.membership.change), write_pool)
             receipts = Receipts(node, writer, stores, committer.commit)
-            intake = Intake(config, node, stores, ledger, writer, receipts.commit, Meter(free), cores_of(node))
+            tell = partial(tell_pending, node.name, writer.recent, outbox)
+            intake = Intake(config, node, stores, ledger, writer, receipts.commit, Meter(free), cores_of(node), tell)
             parts = PartService(node.name, disk, writer, intake.receiver, stores)
             deletions = Deletions(ledger, intake.ingest.name_of)
             readers = ReaderService(

@@ -18,7 +18,7 @@ from slicefarm.model.engines import for_engine
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import WINDOW_S, Part, ScanNews, WorkerOrders
 from slicefarm.model.scan import FRAME_PACKING, FrameKind
-from slicefarm.model.sectors import late_flats, with_found_center
+from slicefarm.model.sectors import late_flats
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 from slicefarm.worker.grids import give_grids
 from slicefarm.worker.job import CHUNKS_AHEAD, LEAST_CHUNK_ANGLES, Job
@@ -398,16 +398,15 @@ class Conveyor(Generic[Pixels]):
         scan = self.scans.get(news.scan_id)
         settings = news.settings and for_engine(news.engine, news.settings)
         is_outdated = scan and (scan.engine != news.engine or (news.placing and settings != scan.declared))
-        if not scan or is_outdated or scan.is_overturned_by(news):  # The former when a series has got its centre.
+        if scan and scan.is_overturned_by(news):
+            scan.is_void = True
+        if not scan or is_outdated or scan.is_void:  # It is outdated when a series has got its centre.
             if not settings:
                 return None  # A delayed report told the coordinator that we know it. The next one puts that right.
             scan = KnownScan(news.scan_id, settings, news.origin, news.placing, news.engine)
-        new_positions = {position for position, _ in news.frames} - scan.frames.keys()
-        scan.take_frames(news.frames)
+        new_positions = scan.take_news(news)
         for job in (job for job in self.jobs.values() if job.scan is scan):
             job.want(new_positions)
-        if scan.settings.center is None and news.center is not None:
-            scan.settings = with_found_center(scan.settings, news.center)
         scan.centers_by_value = news.centers_by_value or scan.centers_by_value
         scan.cursor, scan.to_preview, scan.spills = news.cursor, dict(news.to_preview), scan.spills or news.spills
         goes_on = scan.to_search and scan.settings.center is None and scan.can_be_searched  # As under a new leader.

@@ -40,6 +40,9 @@ class KnownScan:
                 slot("projections", placing.first_projection + number) for number in numbers
             )
         self.frames: dict[int, Record] = {}
+        self.pending: set[int] = set()
+        """Those of them that the present leader has not said to be saved."""
+        self._is_center_pending = self.is_void = False
         self.declared, self._blanks, self.has_new_blanks = settings, set[int](), False
         self.acquired = settings
         """As declared, but with the measured angles once all have come."""
@@ -81,6 +84,11 @@ class KnownScan:
         return self.settings.center is not None and not self.settings.measured_angles
 
     @property
+    def is_sure(self) -> bool:
+        """The ledger has its frames and any centre. Until then no slice or check of it may be told to the leader."""
+        return not (self.pending or self._is_center_pending or self.is_void)
+
+    @property
     def is_brief(self) -> bool:
         """A volume whose frames take under a second. Early parts would cost the stores more time than they save."""
         return bool(self.placing) and self.settings.angles < self.settings.fps
@@ -110,9 +118,21 @@ class KnownScan:
 
     def is_overturned_by(self, news: ScanNews) -> bool:
         """Whether some frame or its centre has turned out to be another. All that was made of it is then void."""
-        has_other_center = len({self.settings.center, news.center} - {None, self.declared.center}) > 1
+        has_other_center = len({self.settings.center, _center_in(news)} - {None, self.declared.center}) > 1
         known = ((self.frames.get(position), record) for position, record in news.frames)
         return has_other_center or any(own and not own.is_same_frame(record) for own, record in known)
+
+    def take_news(self, news: ScanNews) -> set[int]:
+        """Of its frames and its centre. Returns the positions of the new frames."""
+        saved, had = dict(news.frames), self.frames
+        pending = {at: record for at, record in news.pending if had.get(at, record).is_same_frame(record)}
+        new = (saved.keys() | pending.keys()) - had.keys()
+        self.pending = (self.pending | new | (had.keys() if news.settings else set())) - saved.keys()
+        self.take_frames([*(pending | saved).items()])
+        if self.settings.center is None and (center := _center_in(news)) is not None:
+            self.settings = with_found_center(self.settings, center)
+        self._is_center_pending = self.settings.center is not None and self.declared.center is news.center is None
+        return new
 
     def take_frames(self, frames: list[tuple[int, Record]]) -> None:
         """Frames of zeros are skipped only at the end of a run of them, since the sums must then begin again."""
@@ -165,6 +185,12 @@ class KnownScan:
     def detector(self) -> ScanSettings:
         return detector_of(self.settings, self.origin)
 
+    @property
+    def as_searched(self) -> ScanSettings:
+        """The detector's, without a centre that an earlier leader had pending."""
+        uncentered = skipping_blanks(self.acquired, self._blanks) if self._is_center_pending else self.settings
+        return detector_of(uncentered, self.origin)
+
     def whole_slices(self, task: Task) -> range:
         return self.origin.whole_slices(self.settings, task.rows) if self.origin else task.rows
 
@@ -178,3 +204,7 @@ class KnownScan:
         frames, first = [(kind, position) for position, kind in enumerate(kinds)], len(kinds) - self.settings.angles
         early = first - closes_late * late_flats(self.settings)
         return frames[:early] + frames[first:] + frames[early:first]
+
+
+def _center_in(news: ScanNews) -> float | None:
+    return news.pending_center if news.center is None else news.center

@@ -154,6 +154,8 @@ class _Worker:
         parts = self._conveyor, self._fetcher, self._computer, self._returner
         self._previewer = Previewer(*parts, leader, self._cores, self._memory.previews_bytes, self._blame_scratch)
         self._outbox = Outbox(leader, self._news)
+        self._unsure: list[tuple[_Stored, RowCheck | None]] = []
+        """Results that wait for the records of their frames or their centre."""
         self._parts: list[Part] = []
         self._complaints = Complaints(log)
         self._failures: list[Failure] = []
@@ -241,6 +243,9 @@ class _Worker:
                 self._give_back_spilled_tasks()
             self._checker.take_over(self._conveyor.jobs.values(), time.monotonic())
             self._conveyor.return_lost_rows(answered)
+            unsure, self._unsure = self._unsure, []
+            for stored, check in (each for each in unsure if self._conveyor.holds(each[0].job)):
+                self._tell(stored, check)
             self._conveyor.begin_other_passes()
             self._probe = orders.probe if orders.probe and self._boot in orders.probe.stores else None
             self._orders.ring()
@@ -350,6 +355,9 @@ class _Worker:
 
     def _tell(self, stored: _Stored, check: RowCheck | None) -> None:
         job, row, record, members = stored
+        if not job.scan.is_sure:
+            self._unsure.append((stored, check))
+            return
         noted = replace(record, flaws=self._computer.flaws(job, row))
         engine = self.own_test.engines[job.scan.engine]
         check = self._checker.with_heft(job, row, check)
@@ -381,7 +389,8 @@ class _Worker:
         while True:
             await asyncio.sleep(self._checker.rest_s)
             with self._complaints.noting("Cannot send early checks", Exception):  # The last ones go with the slices.
-                checks = await self._checker.early_answers(self._conveyor.jobs.values(), time.monotonic())
+                jobs = [job for job in self._conveyor.jobs.values() if job.scan.is_sure]
+                checks = await self._checker.early_answers(jobs, time.monotonic())
                 checks += self._checker.early_hefts(self._conveyor.jobs.values())
                 while checks:
                     await self._leader.call("/checks", take_call(checks), type(None))

@@ -219,6 +219,7 @@ class Previewer:
             packed, projections = made
             store = await self._returner.store_preview(scan.id, packed)
             columns = order.columns or scan.settings.slice_columns
+            order.assumed += ["Its last frames or its centre are not saved yet."] * (not scan.is_sure)
             preview = Preview(scan.id, row, projections, packed.digest, store, size, columns, order.assumed)
             await self._leader.call("/previews", preview, type(None))
 

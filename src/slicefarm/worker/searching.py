@@ -36,7 +36,7 @@ async def search(
     """
     loop, running, read = asyncio.get_running_loop(), True, [0]
     # A re-run of a few rows searches them all, and so finds the centre that the original would.
-    settings, began_with = scan.detector, scan.settings
+    settings, began_with = scan.as_searched, scan.settings
 
     def goes_on() -> bool:
         return running and wanted() and scan.settings is began_with

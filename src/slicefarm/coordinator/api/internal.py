@@ -58,17 +58,10 @@ async def hear_results(term: Term, results: list[Result]) -> list[int]:
 
 
 async def hear_search(term: Term, searched: Searched) -> None:
-    """A centre of other frames is passed over, so its worker is asked again."""
-    volume = term.farm.catalog.computed(searched.scan_id)
-    if searched.frames and not (volume and volume.has_frames(searched.frames)):
-        return
     if scan := term.farm.catalog.open.get(outer_id(searched.scan_id)):
         with term.farm.containing(scan):
-            term.farm.lifecycle.search_ended(scan, searched.outcome)
+            term.farm.lifecycle.searched(searched)
         await term.settle()
-        with term.farm.containing(scan):
-            term.farm.lifecycle.search_settled(scan)
-        term.act()
 
 
 async def hear_checks(term: Term, checks: list[tuple[str, RowCheck]]) -> None:

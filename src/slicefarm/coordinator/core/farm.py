@@ -34,7 +34,7 @@ from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.previewing import Previewing
 from slicefarm.coordinator.core.publishing import Publishing
 from slicefarm.coordinator.core.queued import Containing
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.scan import ENDING_S, Scan
 from slicefarm.coordinator.core.scan_values import link_rerun
 from slicefarm.coordinator.core.series.segments import Segments
 from slicefarm.coordinator.core.series.series import Series
@@ -63,7 +63,6 @@ from slicefarm.model.messages.workers import WorkerOrders, WorkerReport
 from slicefarm.model.records import Header
 from slicefarm.model.segments import outer_id
 
-_ENDING_S = 1.5
 _CLOCKS_READ = 8
 """The next leader must hear of one of them."""
 
@@ -142,7 +141,9 @@ class Farm:
             self.counters,
             clock,
         )
-        self.frames = Frames(self.segments, self.volumes, catalog, fleet, leasing, audits, self.clocks, clock)
+        self.frames = Frames(
+            self.segments, self.volumes, catalog, fleet, leasing, self.lifecycle, audits, self.clocks, clock
+        )
         self.publishing = Publishing(
             catalog,
             fleet,
@@ -250,9 +251,9 @@ class Farm:
         return scan
 
     def take_writes(self) -> Flush:
-        flush = Flush(
-            tuple(self._catalog.writes), self._catalog.unsettled_reruns.copy(), self.tails.ending.copy(), self.unix_s
-        )
+        searches, self.lifecycle.unsettled_searches = self.lifecycle.unsettled_searches, set()
+        reruns, ending = self._catalog.unsettled_reruns.copy(), self.tails.ending.copy()
+        flush = Flush(tuple(self._catalog.writes), reruns, ending, self.unix_s, searches)
         self._catalog.writes.clear()
         return flush
 
@@ -262,6 +263,9 @@ class Farm:
         self.fleet.meters.records.write_landed(self.unix_s - flush.taken_s)
         self.tails.endings_settled(flush.ending)
         self.accepting.reruns_settled(flush.reruns)
+        for scan in flush.searches:
+            with self.containing(scan):
+                self.lifecycle.search_settled(scan)
 
     def store_reported(self, report: StoreReport) -> None:
         if report.name not in self.fleet.stores:
@@ -289,6 +293,8 @@ class Farm:
             self.clocks.heard(report.sent_at, self.unix_s)
         for saved in report.saved:
             self.frames.reported(saved)
+        for pending in report.pending:
+            self.frames.pending(pending)
 
     def worker_reported(self, report: WorkerReport) -> Worker:
         self.logbook.worker_reported(report.name)
@@ -304,7 +310,8 @@ class Farm:
 
     def store_orders(self, members: str = "") -> StoreOrders:
         fleet, scans = self.fleet, sorted(self.catalog.active(), key=lambda scan: scan.rescue)
-        unhurried = frozenset(scan.id for scan in scans if scan.saved_projections and scan.arrival.left_s > _ENDING_S)
+        unhurried = frozenset(scan.id for scan in scans if scan.saved_projections and scan.arrival.left_s > ENDING_S)
+        ending = frozenset(scan.id for scan in scans if isinstance(scan, Scan) and scan.is_ending)
         unhurried = unhurried.union(
             *(scan.segments for scan in scans if isinstance(scan, Series) and scan.is_unhurried)
         )
@@ -317,10 +324,11 @@ class Farm:
             order,
             fleet.meters.rates,
             fleet.crowding,
-            unhurried,
+            unhurried - ending,
             *drains,
             members=fleet.members.news_for(members),
             places=fleet.places,
+            ending=ending,
             sent_at=self.clocks.own_at(self.unix_s),
         )
 

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.leases.leasing import Leasing
+from slicefarm.coordinator.core.lifecycle import Lifecycle
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.segments import Segments
@@ -16,7 +17,7 @@ from slicefarm.coordinator.core.series.volumes import Volumes
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.model.clocks import Clocks, Moment
-from slicefarm.model.messages.stores import SavedFrames
+from slicefarm.model.messages.stores import PendingFrames, SavedFrames
 from slicefarm.model.records import Record
 from slicefarm.model.segments import kind_and_number, outer_id
 
@@ -35,6 +36,7 @@ class Frames:
     _catalog: Catalog
     _fleet: Fleet
     _leasing: Leasing
+    _lifecycle: Lifecycle
     _audits: Audits
     _clocks: Clocks
     _unix_s: Callable[[], float]
@@ -44,6 +46,7 @@ class Frames:
 
     def seen(self, scan: Stored, records: Mapping[str, Record]) -> None:
         """These records are in the ledger."""
+        unheard, losers = (scan.unheard, scan.pending.losers) if isinstance(scan, Scan) else (0, 0)
         if not (new := scan.take_new(records)):
             return
         scan.silent_since_s = self._fleet.now_s
@@ -65,9 +68,23 @@ class Frames:
                 self._segments.changed(series, scan)
             self._volumes.frames_came(series, scan.unsaved.first_projection, len(new) if scan.unsaved else math.inf)
         elif isinstance(scan, Scan):
-            if not (left := len(scan.unsaved)) or left <= scan.settings.fps * _LAST_CHUNK_S < left + len(new):
-                self._leasing.wake_holders(scan)
-            self._leasing.grant_search(scan)
+            self._tell_workers(scan, unheard, at_once=scan.pending.losers > losers or not scan.unsaved)
+            self._lifecycle.take_pending_search(scan)
+
+    def pending(self, told: PendingFrames) -> None:
+        scan = self._catalog.open.get(told.scan_id)
+        if isinstance(scan, Scan) and scan.is_ending and len({scan.acquisition, told.acquisition} - {None}) < 2:
+            unheard = scan.unheard
+            for slot, record in told.records.items():
+                if slot in scan.unsaved and (position := scan.unsaved.position(slot)) is not None:
+                    scan.pending.add(position, record)
+            self._tell_workers(scan, unheard)
+
+    def _tell_workers(self, scan: Scan, unheard_before: int, at_once: bool = False) -> None:
+        """Most frames wait for their next reports."""
+        if at_once or any(scan.unheard <= few < unheard_before for few in (0, scan.settings.fps * _LAST_CHUNK_S)):
+            self._leasing.wake_holders(scan)
+        self._leasing.grant_search(scan)
 
     def bound(self, scan: Stored, acquisition: str | None) -> None:
         """The ledger has that for it."""

@@ -1,7 +1,7 @@
 """How an accepted scan gets its centre, stalls and ends."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
@@ -12,6 +12,7 @@ from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.leases.staffing import Staffing
 from slicefarm.coordinator.core.notes import Notes, Topic
+from slicefarm.coordinator.core.pending import Pending
 from slicefarm.coordinator.core.previews import Previews
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
@@ -27,9 +28,11 @@ from slicefarm.coordinator.core.upkeep.restoring import Restoring
 from slicefarm.engine.probe import keeps_bytes
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
+from slicefarm.model.messages.work import Searched
 from slicefarm.model.moments import LedgerMoment
 from slicefarm.model.old_formats import predates_sectors
 from slicefarm.model.recipe import SOFTWARE, CenterSearch
+from slicefarm.model.selection import numbers_of
 
 _BUSY_STORES_FACTOR = 4
 """They may be holding a scan's frames back. If it stalled, its work would drop out of the forecast."""
@@ -51,6 +54,7 @@ class Lifecycle:
     _logbook: Logbook
     _notes: Notes
     _changed: set[Topic]
+    unsettled_searches: set[Queued] = field(default_factory=set)
 
     def hold(self, rerun: Series) -> None:
         rerun.is_held = True
@@ -143,8 +147,27 @@ class Lifecycle:
         elif scan.header.ended:
             self.release(scan)
 
+    def searched(self, searched: Searched) -> None:
+        """A centre of other frames is passed over, so its worker is asked again."""
+        scan, named, outcome = self._catalog.computed(searched.scan_id), searched.frames, searched.outcome
+        if not scan or scan.search or (named and not scan.has_frames(named, scan.pending.frames)):
+            return
+        if not named or scan.has_frames(named):
+            self.search_ended(scan.queued, outcome)
+        elif not scan.pending.search:
+            scan.pending.search = searched
+        if scan.pending_center is not None:
+            self._leasing.wake_holders(scan)
+
+    def take_pending_search(self, scan: Scan) -> None:
+        """If its frames are saved by now."""
+        named = searched.frames if (searched := scan.pending.search) else None
+        if searched and named and scan.pending.frames.keys().isdisjoint(numbers_of(named.positions)):
+            scan.pending.search = None
+            self.searched(searched)
+
     def search_ended(self, scan: Queued, outcome: CenterSearch | str) -> None:
-        """The first centre is kept. Workers hear of it only after `search_settled`, so that no slice has another."""
+        """The first centre is kept. It is pending for workers until `search_settled`, so that no slice has another."""
         if scan.header.ended or scan.search or scan.declared.center is not None:
             return
         if isinstance(outcome, str):
@@ -153,6 +176,7 @@ class Lifecycle:
             self._refuse(scan, objection)
         else:
             self._catalog.record_search(scan, outcome)
+            self.unsettled_searches.add(scan)
             self._notes.add("center_found", f"The centre of {scan.name!r} is {outcome.center:g}.", scan=scan.name)
 
     def search_settled(self, scan: Queued) -> None:
@@ -209,7 +233,7 @@ class Lifecycle:
     def _leave_queue(self, scan: Queued) -> None:
         self._leasing.revoke(scan)
         if isinstance(scan, Scan):
-            scan.previews = Previews()
+            scan.previews, scan.pending = Previews(), Pending()
             self._changed.update((scan.id, row) for row in scan.unpublished)
         if isinstance(scan, Series):
             self._volumes.series_changed(scan)

@@ -5,15 +5,20 @@ from collections.abc import Iterable, Mapping
 from slicefarm.coordinator.core.arrival import Arrival
 from slicefarm.coordinator.core.leases.pacing import Pacing
 from slicefarm.coordinator.core.parts import Parts
+from slicefarm.coordinator.core.pending import Pending
 from slicefarm.coordinator.core.previews import Previews
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan_records import ScanRecords
 from slicefarm.engine.footprint import Footprint
 from slicefarm.model.messages.work import Progress, Task
 from slicefarm.model.messages.workers import Placing
-from slicefarm.model.recipe import Origin
+from slicefarm.model.recipe import CenterSearch, Origin
 from slicefarm.model.records import Header, Record
 from slicefarm.model.scan import ScanSettings
+
+ENDING_S = 1.5
+_MOST_PENDING = 1024
+"""Frames. All that are pending go into each of its workers' orders."""
 
 
 class Scan(ScanRecords):
@@ -28,6 +33,7 @@ class Scan(ScanRecords):
         records: Mapping[str, Record],
         origin: Origin | None = None,
     ) -> None:
+        self.pending = Pending()
         super().__init__(name, header, settings, records, origin)
         self.searchers: dict[str, float] = {}
         """When each worker, by its boot, was asked to find the centre."""
@@ -48,6 +54,24 @@ class Scan(ScanRecords):
     @property
     def footprint(self) -> Footprint:
         return self.whole_footprint.spilled(self.stretch) if self.spills else self.whole_footprint
+
+    @property
+    def is_ending(self) -> bool:
+        """Its workers should hear of frames that are pending. Earlier ones gain nothing, and one that loses is dear."""
+        return self.header.binds and 0 < len(self.unsaved) <= min(_MOST_PENDING, 1 + self.declared.fps * ENDING_S)
+
+    @property
+    def unheard(self) -> int:
+        """How many of its frames are neither saved nor pending."""
+        return len(self.unsaved) - len(self.pending.frames)
+
+    @property
+    def pending_center(self) -> float | None:
+        """It waits for the records of its frames, or for its own."""
+        found = self.search or (self.pending.search and self.pending.search.outcome)
+        if self.settings.center is None and isinstance(found, CenterSearch) and self.header.binds and not self.placing:
+            return None if self.objection_to(found) else found.center
+        return None
 
     @property
     def blocked(self) -> bool:
@@ -87,6 +111,11 @@ class Scan(ScanRecords):
     def is_cold(self) -> bool:
         """Computing cannot begin before its end: it lacks a centre, or its projections come before its flats."""
         return self.awaits_center or self.awaits_references(self.late_flats)
+
+    def remember(self, place: str, record: Record) -> None:
+        super().remember(place, record)
+        if self.pending.frames and (position := self.unsaved.position(place)) is not None:
+            self.pending.saved(position, record)
 
     def time_passed(self, now_s: float) -> None:
         self.awaited = {row: until_s for row, until_s in self.awaited.items() if now_s < until_s}

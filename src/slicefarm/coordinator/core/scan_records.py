@@ -67,10 +67,10 @@ class ScanRecords(Queued):
         """Known once every frame is saved."""
         return self._inputs and inputs_for(self.header.engine, self._inputs)
 
-    def has_frames(self, named: NamedFrames) -> bool:
-        """Whether these very frames are saved."""
-        saved, positions = dict(self.frames_after(0)[0]), numbers_of(named.positions)
-        return saved.keys() >= {*positions} and inputs_digest(map(saved.__getitem__, positions)) == named.digest
+    def has_frames(self, named: NamedFrames, pending: Mapping[int, Record] = {}) -> bool:
+        """Whether these very frames are saved, or else are among those."""
+        known, positions = {**pending, **dict(self.frames_after(0)[0])}, numbers_of(named.positions)
+        return known.keys() >= {*positions} and inputs_digest(map(known.__getitem__, positions)) == named.digest
 
     @property
     def volume_settings(self) -> ScanSettings:

@@ -55,6 +55,7 @@ class Flush:
     reruns: set[str]
     ending: set[Queued]
     taken_s: float
+    searches: set[Queued]
 
 
 def take_batch(writes: deque[Write], max_puts: int = 500, max_bytes: int = 1_000_000) -> Write:

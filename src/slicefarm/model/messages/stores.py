@@ -25,6 +25,14 @@ class SavedFrames(msgspec.Struct, frozen=True, array_like=True):
     """The one that the scan is bound to, if they were sent under it."""
 
 
+class PendingFrames(msgspec.Struct, frozen=True, array_like=True):
+    """A store can give their bands from its memory. They have no records yet, and may never get any."""
+
+    scan_id: str
+    records: dict[str, Record]
+    acquisition: str | None = None
+
+
 class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     boot: str
@@ -60,6 +68,7 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     """A sample of what it has just saved: the scan's id, whether they are slices, how many, and their bytes."""
     rates: Rates | None = None
     saved: list[SavedFrames] = []
+    pending: list[PendingFrames] = []
     sent_at: Moment = {}
     takes_writes: bool = True
     """Its disk's latest write has neither failed nor hung, and it is not cut off from the other stores."""
@@ -103,5 +112,7 @@ class StoreOrders(msgspec.Struct, frozen=True):
     places: str = ""
     """The leader's `digest_of_places`."""
     sent_at: Moment = {}
+    ending: frozenset[str] = frozenset()
+    """The ids of scans whose frames it should report while they are still pending."""
     asked_s: float = -math.inf
     """The store fills this in: when it sent its report, by the monotonic clock that its processes share."""

@@ -176,6 +176,10 @@ class ScanNews(msgspec.Struct, frozen=True):
     """The last saved one of each row, for the tasks that the worker has not yet reported."""
     engine: str = "fourier-8"
     """Its version. A leader of 0.9.0 names none."""
+    pending: list[tuple[int, Record]] = []
+    """By position, frames that a store has, and the ledger does not. Others may yet win their slots."""
+    pending_center: float | None = None
+    """It is not in the ledger yet, and may have been found from such frames."""
 
 
 class WorkerOrders(msgspec.Struct, frozen=True):

@@ -37,18 +37,19 @@ class RecentFrames:
         """By the id of each frame's view."""
         self._held_bytes, self._needed_s, self._needed_at_s = 0, _SURE_S, 0.0
 
-    def keep(self, scan_id: str, blobs: Mapping[str, Bytes]) -> None:
-        """Nothing may change them any more."""
+    def keep(self, scan_id: str, blobs: Mapping[str, Bytes]) -> bool:
+        """Nothing may change them any more. Returns whether it has kept any."""
         if frames := {name: memoryview(blob) for name, blob in blobs.items() if name.startswith(FRAME_KINDS)}:
             buffers = {id(view.obj): view.obj for view in frames.values()}  # A view keeps all of its buffer.
             size_bytes = sum([memoryview(each).nbytes for each in buffers.values()]) + _BYTES_AN_ENTRY * len(frames)
             if size_bytes > max(HUGE_BYTES, self._most_bytes / 4):  # It would push out all the others.
-                return
+                return False
             self._batches.append(_Batch(now_s := time.monotonic(), scan_id, frames, size_bytes))
             self._scans.setdefault(scan_id, {}).update(frames)
             self._since_s.update(dict.fromkeys(map(id, frames.values()), now_s))
             self._held_bytes += size_bytes
             self.expire()
+        return bool(frames)
 
     def gather(self, asked: BandRequest) -> tuple[list[Bytes], int]:
         """The pieces of the answer that `join_bands` would make, and how many bands it lacks."""

@@ -19,7 +19,7 @@ from slicefarm.model.clocks import Clocks, Moment
 from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import HEARTBEAT_S
-from slicefarm.model.messages.stores import SavedFrames, StoreOrders, StoreReport
+from slicefarm.model.messages.stores import PendingFrames, SavedFrames, StoreOrders, StoreReport
 from slicefarm.model.records import Record, digest_of
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.cpus import machine_boot, own_cpus
@@ -35,12 +35,14 @@ _QUIET_S = 2.0
 _TIME_LINK_EVERY_S, _TIMED_BYTES = 4.0, 1 << 18
 _MOST_UNREPORTED = 20_000
 """Frames. The leader finds older ones in the ledger."""
+_MOST_PENDING = 1024
 _TERMS_READ = 3
 
 
 class Outbox:
     def __init__(self, store: str = "") -> None:
         self.saved: deque[SavedFrames] = deque()
+        self.pending, self.ending = deque[PendingFrames](maxlen=_MOST_PENDING), frozenset[str]()
         self._unreported = 0
         boot_id = machine_boot()  # The monotonic clock outlasts this process.
         self.clocks = Clocks(digest_of(store.encode(), boot_id)[:12], _TERMS_READ)
@@ -66,6 +68,10 @@ class Outbox:
             self._unreported -= len(self.saved.popleft().records)
         if scan_id not in self.unhurried:
             self.has_news.set()
+
+    def frames_pending(self, pending: PendingFrames) -> None:
+        self.pending.append(pending)
+        self.has_news.set()
 
     def take_saved(self) -> list[SavedFrames]:
         self._unreported = 0
@@ -129,6 +135,7 @@ async def keep_reporting(
             trouble=unable or outbox.ledger_trouble or disk.complaints.recent or outbox.complaints.recent,
             viewing_is_silent=viewing_is_silent(),
             saved=outbox.take_saved(),
+            pending=[outbox.pending.popleft() for _ in range(len(outbox.pending))],
             sent_at=outbox.now(),
             reaches=frozenset(stores.greeter.reached | leader.greeter.reached),
             answering=stores.greeter.answering | leader.greeter.answering | {node.name},
@@ -140,7 +147,7 @@ async def keep_reporting(
         )
         asked_s = time.monotonic()
         orders = await leader.call("/stores", report, StoreOrders)
-        rates, outbox.unhurried = orders.rates, orders.unhurried
+        rates, outbox.unhurried, outbox.ending = orders.rates, orders.unhurried, orders.ending
         outbox.clocks.heard(orders.sent_at, time.monotonic())
         obey(replace(orders, members=orders.members or stores.members.changes, asked_s=asked_s))
         is_at_odds = orders.places not in ("", places(stores.members.digest))

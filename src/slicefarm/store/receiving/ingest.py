@@ -41,6 +41,9 @@ _REMEMBERED_SCANS = 256
 _TIMEOUT_S, _ARRIVED_TIMEOUT_S = 1.0, 20.0
 """For how long a frame may wait for its turn. Refusing one whose body is here would only make it cross again."""
 
+TellPending = Callable[[str, list[Frame], str | None], None]
+"""Takes the scan's id, frames that are about to be saved, and their acquisition."""
+
 
 class _Scan(NamedTuple):
     header: Header
@@ -60,8 +63,9 @@ class Ingest:
         tally: Tally,
         packers: Threads,
         stores: Stores,
+        tell_pending: TellPending = lambda *_: None,
     ) -> None:
-        self._manifests = ManifestReader(stores)
+        self._manifests, self._tell_pending = ManifestReader(stores), tell_pending
         self._ledger, self._saver, self._lanes, self._urgency = ledger, saver, lanes, urgency
         self._packers, self._tally = packers, tally
         self._scans: OrderedDict[str, _Scan] = OrderedDict()
@@ -142,6 +146,7 @@ class Ingest:
                 acquisition = None
             # A frame that has its record is written all the same, since its copies may be lost. Audits drop a surplus.
             request.must_finish = True
+            self._tell_pending(header.id, frames, acquisition)
             # Its turn ends before the commit. Admitting less would not make the ledger quicker, which takes batches.
             # But where senders give up, the wait is for this store's own CPU, and frames would pile up behind the gate.
             is_patient = gate.patience_s(turn.group) == math.inf

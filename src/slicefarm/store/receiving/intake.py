@@ -23,7 +23,7 @@ from slicefarm.net.server import checks, greeting_route
 from slicefarm.net.threads import Threads, is_calm
 from slicefarm.store.measuring.strain import Strain
 from slicefarm.store.measuring.tally import Tally
-from slicefarm.store.receiving.ingest import Ingest
+from slicefarm.store.receiving.ingest import Ingest, TellPending
 from slicefarm.store.receiving.lanes import Lanes
 from slicefarm.store.receiving.receiver import Receiver
 from slicefarm.store.receiving.urgency import Urgency
@@ -50,6 +50,7 @@ class Intake:
         commit: Callable[[Commit], Awaitable[Saved]],
         meter: Meter,
         cores: int = 1,
+        tell_pending: TellPending = lambda *_: None,
     ) -> None:
         self._stores, self.writer, self.meter = stores, writer, meter
         self.urgency, self.tally = Urgency(), Tally()
@@ -59,7 +60,7 @@ class Intake:
         self.gate, self._saver = lanes.usual.gate, Saver(writer, commit, self.strain)
         self._packers, self._register, keys = Threads(_PACKER_THREADS), Register(ledger), keys_of(config, node)
         self._guard = Guard(keys, self._register, Proofs(ledger, keys.links).holder_of, stores.handshake)
-        self.ingest = Ingest(ledger, self._saver, lanes, self.urgency, self.tally, self._packers, stores)
+        self.ingest = Ingest(ledger, self._saver, lanes, self.urgency, self.tally, self._packers, stores, tell_pending)
         self.receiver = Receiver(lanes, self.tally, writer, self._packers)
         self._crowd = Crowd(min(MOST_CLIENTS, int(_PART_OF_THE_FILES * most_open_files())))
         self.context = answering(node, keys) if node.uses_tls else None

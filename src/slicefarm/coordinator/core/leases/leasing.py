@@ -247,6 +247,8 @@ class Leasing:
         if failure.is_own_fault or not (scan := self._catalog.leasable.get(failure.task.scan_id)):
             return
         scan.searchers.pop(worker.report.boot, None)
+        if scan.pending.frames:  # The cause may be a frame that will lose.
+            return
         name = worker.report.name
         if scan.failures.add(name, failure, scan.unpublished, self._able_names(scan), self._fleet.now_s):
             scan.queued.overran_s = self._fleet.now_s

@@ -63,7 +63,8 @@ def _in_order(tasks_of: Mapping[Scan, list[Task]]) -> list[Scan]:
 
 
 def _searches(worker: Worker, scan: Scan) -> bool:
-    return worker.report.boot in scan.searchers and scan.settings.center is None and not scan.failures.verdict
+    is_asked = worker.report.boot in scan.searchers and not (scan.pending.search or scan.failures.verdict)
+    return is_asked and scan.settings.center is scan.pending_center is None
 
 
 def _stand_ins(scan: Scan) -> StandIns | None:
@@ -109,6 +110,8 @@ def _news(worker: Worker, scan: Scan, tasks: list[Task], begun: set[Task], fleet
         windows=fleet.windows_of(scan, worker),
         parts=scan.parts.to_resume((row for task in tasks if task not in begun for row in task.rows), fleet.stores),
         engine=version_in(scan.header.engine),
+        pending=list(scan.pending.frames.items()) if tasks or _searches(worker, scan) else [],
+        pending_center=scan.pending_center,
         stand_ins=_stand_ins(scan) if to_preview else None,
         sketching_bytes_per_s=_sketching_bytes_per_s(fleet) if to_preview and worker.report.behind_link else math.inf,
     )

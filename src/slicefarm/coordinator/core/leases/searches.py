@@ -22,8 +22,10 @@ _ENOUGH_FOR_TWO = 8
 
 def can_be_searched(scan: Scan) -> bool:
     """That needs no late flats."""
+    if not scan.unheard:
+        return True
     if not 0 < len(scan.unsaved) <= (scan.settings.closing_flats or 0):
-        return not scan.unsaved
+        return False
     has_references = scan.unsaved.first_position >= scan.settings.position("projections", 0) - scan.late_flats
     return has_references and scan.saved_projections == scan.settings.angles
 

@@ -100,6 +100,7 @@ describe it as it is.
 - [where-the-time-goes](where-the-time-goes.md): Each step of each recipe on 64 workers, beside its limit, and why the last ones were last.
 - [ten-gigabytes](ten-gigabytes.md): How near separate machines come to a facility at 10 GB/s.
 - [last-frame](last-frame.md): What an ordinary scan waited for after its last frame, and what the link leaves as the floor.
+- [pending-frames](pending-frames.md): Why workers hear of the last frames before their records, and stores push no bands.
 - [cores-of-a-worker](cores-of-a-worker.md): One core for each 16 rows, in processes and not threads, and what page faults and the interpreter cost a worker.
 - [closing-and-cores](closing-and-cores.md): The roofline of a slice in sectors, a cheaper closing, even shares for a worker's cores, and awaited rows that close alone.
 - [sums-in-files](sums-in-files.md): Adding a scan as it comes when its sums are ten times the workers' memory.

@@ -15,7 +15,7 @@ config=${1:?Give the path of the worker.toml that slicefarm roles wrote}
 # A worker sees the job's memory by itself only where Slurm enforces it with a control group.
 # Slurm gives it for the node or for each CPU, or not at all if the job may use the whole node's.
 job_mb=${SLURM_MEM_PER_NODE:-$((${SLURM_MEM_PER_CPU:-0} * SLURM_CPUS_PER_TASK))}
-flags=(--name "$SLURMD_NODENAME-$SLURM_JOB_ID" --cores "$SLURM_CPUS_PER_TASK")
+flags=(--ephemeral --name "$SLURMD_NODENAME-$SLURM_JOB_ID" --cores "$SLURM_CPUS_PER_TASK")
 ((job_mb == 0)) || flags+=(--memory-mb $((job_mb / 2)))
 "${SLICEFARM:-/opt/slicefarm/bin/slicefarm}" worker --config "$config" "${flags[@]}" &
 worker=$!

@@ -86,3 +86,8 @@ The page itself needed no change.
 | The same, by the median of three, which are 1 s apart once one is slow | Not run | 24, 29, 17 |
 
 An idle store makes one small write a second, so it probably never meets such a cap.
+
+## Ephemeral workers
+
+Batch jobs end all the time, and each left a warning until somebody retired it. Leaving them off the roster would have let a new leader lease rows before they had said what they hold.
+So they are listed under a key of their own while they run, and dropped within a second of their silence. Nothing can tell how many there should be, so the operator says that in `least_workers`.

@@ -67,6 +67,34 @@ def test_a_worker_is_missed_once_through_restarts_and_takeovers_until_it_is_reti
     assert (stage.codes(), stage.workers_listed(), stage.margins()["worker"]) == ([], [("w0", True)], 0)
 
 
+def test_health_stays_well_while_a_hundred_ephemeral_workers_come_and_go():
+    stage = Watched()
+    stage.wait(3)
+    for number in range(100):
+        stage.farm.worker_reported(worker_report(f"job{number}", is_ephemeral=True))
+        assert (f"job{number}", True) in stage.workers_listed()
+        if number % 25 == 24:
+            stage.wait(1.1)
+            stage.fail_over()
+            assert f"job{number}" in stage.farm.logbook.workers
+            stage.wait(3)
+        assert stage.codes(0.3) == []
+    stage.wait(4)
+    stage.fail_over()
+    assert (stage.codes(), stage.workers_listed()) == ([], [("w0", True), ("w1", True)])
+
+
+def test_a_worker_is_missed_as_its_latest_start_asks_and_too_few_are_a_warning():
+    stage = Watched()
+    stage.farm.config = replace(stage.farm.config, least_workers=2)
+    assert stage.codes() == []
+    del stage.workers["w1"]
+    stage.farm.worker_reported(worker_report("w1", is_ephemeral=True))
+    assert stage.codes(4) == ["few_workers"]
+    stage.farm.worker_reported(worker_report("w1"))
+    assert stage.codes(4) == ["worker_down", "few_workers"]
+
+
 def test_a_drained_worker_is_not_missed_but_cannot_be_counted_on():
     stage = Watched()
     stage.farm.upkeep.draining_requested("w1", True)

@@ -32,7 +32,7 @@ _THREADS_GRACE_S = 2
 
 ConfigFile = Annotated[Path, typer.Option(metavar="FILE", help="The cluster's TOML file, or for a node its role's.")]
 NodeName = Annotated[str, typer.Option(help="This node's name in that file.")]
-Gups = Annotated[float | None, typer.Option(help="Cap a worker at this many 10^9 updates a second.")]
+Gups = Annotated[float | None, typer.Option(help="Cap a worker at this many 10^9 updates a second.", hidden=True)]
 
 
 def up(
@@ -147,10 +147,17 @@ def worker(
     zone: Annotated[Placement | None, typer.Option(help="tier, if it is on the stores' side of the link.")] = None,
     rack: Annotated[str | None, typer.Option(help="The rack that it may fail with.")] = None,
     cores: Annotated[int | None, typer.Option(help="Cores to compute on.")] = None,
+    ephemeral: Annotated[
+        bool | None, typer.Option("--ephemeral", help="It may end at any time, and leaves nothing to retire.")
+    ] = None,
     gups: Gups = None,
     memory_mb: Annotated[float | None, typer.Option(help="Memory for running sums.")] = None,
-    chunk_angles: Annotated[int | None, typer.Option(help="Angles fetched and computed at a time.")] = None,
-    prefetch_chunks: Annotated[int | None, typer.Option(help="How far fetching may run ahead of computing.")] = None,
+    chunk_angles: Annotated[
+        int | None, typer.Option(help="Angles fetched and computed at a time.", hidden=True)
+    ] = None,
+    prefetch_chunks: Annotated[
+        int | None, typer.Option(help="How far fetching may run ahead of computing.", hidden=True)
+    ] = None,
 ) -> None:
     """Run a worker, which reconstructs slices. Flags override the file's workers table."""
     flags = {field: value for field, value in locals().items() if value is not None and field not in ("config", "name")}

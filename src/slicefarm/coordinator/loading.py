@@ -32,6 +32,7 @@ from slicefarm.model.records import (
     ACTIVE_PREFIX,
     ARCHIVE_KEY,
     DRAINING_KEY,
+    EPHEMERAL_KEY,
     ERRANDS_PREFIX,
     FORMAT,
     FORMAT_KEY,
@@ -68,6 +69,7 @@ _SINGLE_KEYS = [
     RECENT_DRAINS_KEY,
     RESCUED_KEY,
     ROSTER_KEY,
+    EPHEMERAL_KEY,
     SEALED_KEY,
     SILENCES_KEY,
 ]

@@ -93,6 +93,9 @@ class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     or cold scans wait for the link. See journal/layers.md."""
     rack: Text | None = None
     """Admission and health allow for the loss of all workers in one rack."""
+    ephemeral: bool = False
+    """It may end at any time, so nobody misses it. It is off because a machine of one's own should be missed. Turn it
+    on for batch jobs and preemptible machines. See journal/health.md."""
     cores: Count | None = None
     """Defaults to all that the process may use."""
     memory_mb: Positive | None = None
@@ -146,6 +149,8 @@ class ClusterConfig(
     authority: str | None = None
     """A PEM file with the root that signed the facility's certificates."""
     workers: WorkerSettings = WorkerSettings()
+    least_workers: Count = 1
+    """Health warns while fewer can take work."""
     placement: Placement = "tier"
     """`nodes` first saves slices beside the workers, which cut the tail of unrounded slices from 25 s to 2 s. It is off
     because it needs stores there, and a reader of the whole volume waited twice as long. Turn it on if people look at

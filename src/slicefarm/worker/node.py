@@ -128,6 +128,7 @@ class _Worker:
         self._name, self._boot = name, secrets.token_hex(8)
         self._cores = settings.cores or 1
         self._behind_link, self._rack = settings.zone == "nodes", settings.rack
+        self._is_ephemeral = settings.ephemeral
         self._memory = MemoryBudget.of(settings, allowed_bytes(share=settings.limit_share), len(forks))
         self._reserve_bytes = int(
             self._memory.reserve_bytes(settings, self._cores) * (1 - _FORKS_RESERVE * bool(forks))
@@ -467,6 +468,7 @@ class _Worker:
             other_engines=tuple(each for each in self.own_test.engines.values() if each != shared),
             behind_link=self._behind_link,
             rack=self._rack,
+            is_ephemeral=self._is_ephemeral,
             members=self._stores.members.digest,
             cores=self._cores,
             cpus=own_cpus(),

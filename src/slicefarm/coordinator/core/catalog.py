@@ -42,6 +42,7 @@ from slicefarm.model.record_set import RecordSet, encode_manifest
 from slicefarm.model.records import (
     ARCHIVE_KEY,
     DRAINING_KEY,
+    EPHEMERAL_KEY,
     ERRANDS_PREFIX,
     FORMAT,
     INCIDENTS_KEY,
@@ -96,7 +97,7 @@ class Catalog(CatalogView):
             if key.startswith(UNKNOWN_PREFIX)
         }
         self.forgotten_in_one_key = forgotten_in_one_key(values)
-        self.logbook = {key: values.get(key) for key in (ROSTER_KEY, INCIDENTS_KEY)}
+        self.logbook = {key: values.get(key) for key in (ROSTER_KEY, EPHEMERAL_KEY, INCIDENTS_KEY)}
         """As it was loaded."""
         self.open: dict[str, Queued] = {}
         """Active scans, by id."""

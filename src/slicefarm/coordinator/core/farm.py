@@ -18,7 +18,7 @@ from slicefarm.coordinator.core.admitting.rescuing import Rescuing
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.catalog_view import CatalogView, Entry
 from slicefarm.coordinator.core.containment import containing
-from slicefarm.coordinator.core.fleet import Fleet, Worker
+from slicefarm.coordinator.core.fleet import LEASE_S, Fleet, Worker
 from slicefarm.coordinator.core.frames import Frames
 from slicefarm.coordinator.core.health.headway import Headway
 from slicefarm.coordinator.core.health.logbook import Logbook
@@ -203,6 +203,10 @@ class Farm:
         if self.notes.errors > self._errors_logged:
             self._errors_logged = self.notes.errors
             self.logbook.add("scheduling_errors", self.roll_call.caller or "the leader")
+        if int(now_s := self.fleet.now_s) > max(LEASE_S, now_s - elapsed_s):  # Once a second.
+            self.logbook.forget_ephemeral(
+                {w.report.name for w in self.fleet.workers.values() if self.fleet.is_running(w)}
+            )
         self.logbook.time_passed()
 
     def took_over(self, unix_s: float) -> None:
@@ -297,7 +301,7 @@ class Farm:
             self.frames.pending(pending)
 
     def worker_reported(self, report: WorkerReport) -> Worker:
-        self.logbook.worker_reported(report.name)
+        self.logbook.worker_reported(report.name, report.is_ephemeral)
         self.volumes.open_inherited(report)
         for part in report.parts:
             scan = self.catalog.open.get(part.scan_id) or self.catalog.volumes.get(part.scan_id)

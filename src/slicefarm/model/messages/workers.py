@@ -79,6 +79,7 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     """Those sent since its last report, or all of them for a new leader."""
     kept: dict[str, list[tuple[int, int]]] = {}
     """By the id of each scan in its cache: the ranges of the detector's rows that it has of nearly every frame."""
+    is_ephemeral: bool = False
     leaving: bool = False
     """This is its last report."""
     has_crashed: bool = False

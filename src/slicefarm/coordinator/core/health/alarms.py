@@ -68,6 +68,7 @@ _WARNINGS = {
         "Start {them} again with the leader's configuration, or mend what the log names.",
     ),
     "worker_down": ("Nothing is heard from {worker}.", "Start {them} again, or retire {them} if gone for good."),
+    "few_workers": ("Fewer workers can take work than least_workers asks for: {names}.", "Start more."),
     "taking_over": ("{names} has just taken over, and nodes are still reporting in.", "Wait a few seconds."),
     "slow_ledger_disk": ("The ledger's disk is slow at {names}.", "Stop what else uses it, or give it a quicker one."),
     "slow_store": ("The disk is slow at {names}.", "Stop what else uses it, or drain that store."),

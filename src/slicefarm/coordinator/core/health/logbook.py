@@ -7,14 +7,14 @@ second is as durable as any other, and in a storm a takeover forgets at most the
 import math
 import zlib
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from typing import Any, Literal, TypeVar
 
 import msgspec
 
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.writes import Write
-from slicefarm.model.records import INCIDENTS_KEY, ROSTER_KEY
+from slicefarm.model.records import EPHEMERAL_KEY, INCIDENTS_KEY, ROSTER_KEY
 from slicefarm.model.scan import group_of
 
 T = TypeVar("T")
@@ -44,8 +44,10 @@ class Incident(msgspec.Struct, frozen=True, array_like=True):
 class Logbook:
     def __init__(self, catalog: Catalog, unix_s: Callable[[], float]) -> None:
         self._catalog, self._unix_s = catalog, unix_s
-        self.workers = dict.fromkeys(_unpacked(catalog.logbook.get(ROSTER_KEY), list[str]))
-        """The names of all that have reported and were not retired, the newest last."""
+        self.workers = {
+            name: key for key in (ROSTER_KEY, EPHEMERAL_KEY) for name in _unpacked(catalog.logbook.get(key), list[str])
+        }
+        """The names of all that have reported and were not retired, the newest last, with the keys that list them."""
         self._incidents = _unpacked(catalog.logbook.get(INCIDENTS_KEY), dict[Kind, dict[str, Incident]])
         """By name, the latest last."""
         self._unsaved: set[str] = set()
@@ -95,25 +97,33 @@ class Logbook:
         if self._incidents.get("refused", {}).pop(name, None):
             self._save(INCIDENTS_KEY)
 
-    def worker_reported(self, name: str) -> None:
-        if name not in self.workers:
-            self.workers[name] = None
+    def worker_reported(self, name: str, is_ephemeral: bool = False) -> None:
+        if (earlier := self.workers.get(name)) != (key := EPHEMERAL_KEY if is_ephemeral else ROSTER_KEY):
+            self.workers[name] = key
             if len(self.workers) > _MOST_WORKERS:
                 del self.workers[next(iter(self.workers))]
-            self._save(ROSTER_KEY)
+            self._save(key, earlier or key)
+
+    def is_ephemeral(self, name: str) -> bool:
+        return self.workers.get(name) == EPHEMERAL_KEY
+
+    def forget_ephemeral(self, running: Container[str]) -> None:
+        """They are listed only so that a new leader knows whose reports to wait for."""
+        for name in [name for name, key in self.workers.items() if key == EPHEMERAL_KEY and name not in running]:
+            self._save(self.workers.pop(name))
 
     def retire(self, names: Iterable[str]) -> None:
         """This is saved at once, since the operator is told that it is done."""
-        for name in names:
-            self.workers.pop(name, None)
-        self._saved_s.pop(ROSTER_KEY, None)
-        self._save(ROSTER_KEY)
+        keys = {self.workers.pop(name, ROSTER_KEY) for name in names}
+        self._saved_s = {key: at_s for key, at_s in self._saved_s.items() if key not in keys}
+        self._save(*sorted(keys))
 
     def _save(self, *changed: str) -> None:
         self._unsaved.update(changed)
         now_s = self._unix_s()
         for key in [key for key in self._unsaved if now_s - self._saved_s.get(key, -math.inf) >= _SAVE_EVERY_S]:
-            value = list(self.workers) if key == ROSTER_KEY else self._incidents
+            names = [name for name, listed_in in self.workers.items() if listed_in == key]
+            value = self._incidents if key == INCIDENTS_KEY else names
             self._catalog.writes.append(Write({key: zlib.compress(msgspec.msgpack.encode(value), 1)}))
             self._unsaved.remove(key)
             self._saved_s[key] = now_s

@@ -29,7 +29,9 @@ def judge(farm: Farm, leader: str) -> Health:
     boots = Counter(worker.report.name for worker in running)
     working = {w.report.name for w in fleet.workers_in_use()}
     able = {w.report.name for w in running if w.report.runs(farm.staffing.engine)} & working
-    expected = [name for name in farm.logbook.workers if name not in fleet.draining]
+    expected = [
+        name for name in farm.logbook.workers if name not in fleet.draining and not farm.logbook.is_ephemeral(name)
+    ]
     needed = _greeted_stores(fleet).union(called.greeted)
     at_work = [worker.report for worker in running if worker.report.name in working]
     cut_workers = _out_of_reach(needed, at_work)
@@ -110,6 +112,7 @@ def judge(farm: Farm, leader: str) -> Health:
         found |= {
             "cannot_save": [leader] * (machines < 2),
             "no_workers": [leader] * (not able),
+            "few_workers": [str(len(able))] * (0 < len(able) < farm.config.least_workers),
             "repairing": [leader] * bool(farm.upkeep.repairs_pending and not silent),
             "ledger_down": ledgers.down,
             "store_down": stores.down,

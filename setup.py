@@ -28,6 +28,13 @@ def native(package: str) -> Extension:
 
 
 setup(
-    ext_modules=[native("engine"), native("blobs"), native("net"), native("store/viewing"), native("store")],
+    ext_modules=[
+        native("engine"),
+        native("engine/steps"),
+        native("blobs"),
+        native("net"),
+        native("store/viewing"),
+        native("store"),
+    ],
     options={"bdist_wheel": {"py_limited_api": "cp311"}},
 )

@@ -119,6 +119,7 @@ describe it as it is.
 - [bad-frames](bad-frames.md): Leaving out bad frames while the scan runs.
 - [frames-of-zeros](frames-of-zeros.md): Why the cluster skips frames of zeros, as files do.
 - [zingers-and-flats](zingers-and-flats.md): Taking out zingers, and following a beam that changes.
+- [steps](steps.md): One seam for corrections, ours and a beamline's own.
 - [rings](rings.md): Removing rings while the scan runs.
 - [phase-retrieval](phase-retrieval.md): Paganin's filter on tasks that hold only some rows.
 - [consistency-check](consistency-check.md): Checking a scan against its own frames.

@@ -13,8 +13,9 @@ import typer
 from slicefarm.cli.settings import in_file, in_turn, of_scan
 from slicefarm.model.errors import invalid
 from slicefarm.model.metadata import ScanMetadata
-from slicefarm.model.processing import FRAMES, QUANTITIES, RECIPE, SETTINGS, Numbers
+from slicefarm.model.processing import FRAMES, QUANTITIES, RECIPE, SETTINGS, Numbers, can_be_swept
 from slicefarm.model.selection import numbers_in
+from slicefarm.model.steps import Step
 
 Command = Callable[..., Any]
 
@@ -56,15 +57,21 @@ def recipe_flags(without: Collection[str] = (), lists: bool = False) -> Command:
             Path | None, option(RECIPE, "Begin with these: TOML, or a recipe's .json.", metavar="FILE")
         ] = None,
         like: Annotated[str | None, option(RECIPE, "Begin with that scan's settings.", metavar="GROUP/NAME")] = None,
+        vary: Annotated[
+            str | None,
+            option(RECIPE, "Sweep beam_hardening.2, which is C2, or steps.NAME.KEY.", metavar="WHAT=FLOAT,..."),
+        ] = None,
         **flags: Any,
     ) -> dict[str, Any]:
         return in_turn(
             of_scan(like, context.params.get("cluster"), without) if like else {},
             in_file(settings, without) if settings else {},
             {name: _read(name, value) for name, value in flags.items() if value is not None},
+            _varied(vary) if vary else {},
         )
 
     *own, _ = inspect.signature(read).parameters.values()
+    own = [one for one in own if lists or one.name != "vary"]
     return _signed(read, own + [_parameter(name, lists) for name in SETTINGS if name not in without])
 
 
@@ -100,9 +107,11 @@ def row_range(text: str, rows: int) -> tuple[int, int]:
 
 def take_list(recipe: dict[str, Any]) -> tuple[str, tuple[float, ...]] | None:
     """Removes the setting that was given several numbers, and returns its name and those."""
-    listed = [name for name in QUANTITIES if isinstance(recipe.get(name), tuple)]
+    listed = [name for name, value in recipe.items() if can_be_swept(name) and isinstance(value, tuple)]
     if len(listed) > 1:
-        raise invalid(f"A sweep varies one setting, but {' and '.join(map(_flag, listed))} each have several numbers.")
+        raise invalid(
+            f"A sweep varies one setting, but {' and '.join(map(flag_of, listed))} each have several numbers."
+        )
     return (listed[0], recipe.pop(listed[0])) if listed else None
 
 
@@ -115,11 +124,13 @@ def _signed(function: Command, parameters: list[inspect.Parameter]) -> Command:
 
 def _parameter(name: str, lists: bool) -> inspect.Parameter:
     kind, about = SETTINGS[name]
-    flag, text, metavar = _flag(name), about.help, about.metavar
+    flag, text, metavar = flag_of(name), about.help, about.metavar
     if kind is bool:
         flag = f"{flag}/{about.off}"
     elif kind == Numbers:
         kind, text, metavar = str, f"{text.removesuffix('.')}, or {about.off!r}.", "3,70-74"
+    elif name in _READERS:
+        kind, text = list[str] if name == "steps" else str, f"{text} Or give {about.off!r}."
     elif lists and name in QUANTITIES:
         kind, metavar = str, f"{metavar or 'FLOAT'}[,...]"
     annotation: Any = Annotated[kind | None, option(about.panel, text, flag, metavar=metavar)]
@@ -133,13 +144,35 @@ def _read(name: str, value: Any) -> Any:
             numbers = tuple(map(float, value.split(",")))
         except ValueError:
             raise invalid(
-                f"{_flag(name)} is {value[:80]!r}. Give a number, or for a sweep several, such as 100,300,1000."
+                f"{flag_of(name)} is {value[:80]!r}. Give a number, or for a sweep several, such as 100,300,1000."
             ) from None
         return numbers if len(numbers) > 1 else numbers[0]
+    if name in _READERS:
+        return () if value in (about.off, [about.off]) else _READERS[name](value)
     if kind != Numbers:
         return value
-    return () if value == about.off else numbers_in(value, _flag(name))
+    return () if value == about.off else numbers_in(value, flag_of(name))
 
 
-def _flag(name: str) -> str:
-    return "--" + name.replace("_", "-")
+def flag_of(name: str) -> str:
+    return "--step" if name == "steps" else "--" + name.replace("_", "-")
+
+
+def _varied(text: str) -> dict[str, tuple[float, ...]]:
+    name, _, numbers = text.partition("=")
+    if not can_be_swept(name):
+        raise invalid(f"--vary is {text[:80]!r}. Give such as beam_hardening.2=0,0.1 or steps.smooth.width=1,2,4.")
+    return {name: _numbers("--vary", numbers)}
+
+
+def _numbers(flag: str, text: str) -> tuple[float, ...]:
+    try:
+        return tuple(map(float, text.split(",")))
+    except ValueError:
+        raise invalid(f"{flag} has {text[:80]!r}. Give numbers with commas between, such as 1,0.05.") from None
+
+
+_READERS: dict[str, Callable[[Any], Any]] = {
+    "beam_hardening": functools.partial(_numbers, "--beam-hardening"),
+    "steps": lambda texts: tuple(map(Step.of, texts)),
+}

@@ -13,7 +13,7 @@ import numpy as np
 import typer
 
 from slicefarm import engine
-from slicefarm.cli.flags import row_range
+from slicefarm.cli.flags import flag_of, row_range
 from slicefarm.cli.progress import progress_bars
 from slicefarm.cli.reports import printable, tell, warn
 from slicefarm.local.computation import Computation, shape_of
@@ -39,7 +39,7 @@ class Reconstruction:
     require_unchanged: Callable[[], object] = lambda: None
     """Raises if the scan's files have changed since they were opened."""
 
-    @property
+    @functools.cached_property
     def _here(self) -> Computation:
         return Computation(printable(str(self.file.absolute())), self.scan, self.threads, self.out.parent)
 
@@ -74,8 +74,8 @@ class Reconstruction:
             _write_recipe(npy, made := self._here.recipe(settings, sweep, search, flaws[0], Report()))
             pictures.save_all(npy)
         self._tell(made)
-        flag = sweep.name.replace("_", "-")
-        typer.echo(f"{folder} has a picture of each. Pick the best, and give its number with --{flag}.")
+        flag = flag_of(sweep.name.partition(".")[0])
+        typer.echo(f"{folder} has a picture of each. Pick the best, and give its number with {flag}.")
 
     @contextlib.contextmanager
     def _npy(self, for_sweep: bool, size_bytes: int = 0) -> Iterator[Path]:

@@ -167,7 +167,7 @@ def reconstruct(
     if listed := take_list(recipe):
         if sweep is None:
             raise invalid(f"{listed[0]} has several numbers. Give one, or add --sweep ROW to try them all.")
-        recipe[listed[0]] = listed[1][0]
+        recipe |= {} if "." in listed[0] else {listed[0]: listed[1][0]}
     with (
         Guard(file, Choices(**recipe, **flags, metadata=metadata), by_bands=True) as guard,
         engine.Threads(len(os.sched_getaffinity(0)) if threads is None else threads) as pool,

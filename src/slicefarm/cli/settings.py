@@ -18,7 +18,7 @@ _NUMBERS_FRAMES = {
     "turn",
     *(name for name, (kind, about) in SETTINGS.items() if (kind, about.panel) == (Numbers, FRAMES)),
 }
-_OFF = {"paganin": 0.0, "closing_flats": 0}
+_OFF = {"paganin": 0.0, "closing_flats": 0, "beam_hardening": (), "steps": ()}
 """A recipe has None for these, which would leave them as they are in a re-run."""
 
 
@@ -91,7 +91,7 @@ def _of_recipe(recipe: Recipe, with_center: bool, without: Collection[str]) -> d
         raise invalid("A sweep has several values of one setting. Take the settings of a re-run with the best one.")
     settings = _OFF | given(recipe.settings)
     if settings["remove_rings"]:
-        settings.setdefault("ring_strength", 1.0)
+        settings = {"ring_strength": 1.0, "ring_method": "average"} | settings
     left_out = {*without, *_NUMBERS_FRAMES, *(() if with_center else ("center",))}
     if not with_center and settings.get("center_guess") == (recipe.settings.columns - 1) / 2:
         left_out.add("center_guess")  # The search began in the middle, as it does without a guess.

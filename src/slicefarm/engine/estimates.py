@@ -18,6 +18,8 @@ def first_cut(settings: ScanSettings) -> int | None:
 
     The projections to come must leave half of the directions alone, and any rings must have been taken out.
     """
+    if settings.has_late_steps:
+        return None
     directions = (np.array(settings.angles_deg[::-1]) % 180 * _DIRECTIONS / 180).astype(int)
     to_come = np.sort(np.unique(directions, return_index=True)[1])[: _DIRECTIONS // 2][-1]
     most_to_come = settings.angles // (PARTS + 1) if settings.remove_rings else settings.angles // 2

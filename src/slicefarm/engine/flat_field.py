@@ -50,16 +50,16 @@ class FlatField(NamedTuple):
 
     def logarithms(self, frames: np.ndarray) -> np.ndarray:
         """ln T, mended and clamped exactly as a sum does it."""
-        return self._corrected(frames)[0]
+        return self.corrected(frames)[0]
 
     def add_logarithms(self, frames: np.ndarray, good: np.ndarray, totals: np.ndarray) -> None:
         """Those of the good lines, one by one."""
         _native.total_lines(instruction_sets()[0], readable(frames), *self, np.ascontiguousarray(good), totals)
 
     def readings(self, frames: np.ndarray) -> np.ndarray:
-        return np.concatenate([self._corrected(frame[None])[1] for frame in frames])
+        return np.concatenate([self.corrected(frame[None])[1] for frame in frames])
 
-    def _corrected(self, frames: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    def corrected(self, frames: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         lines, readings = np.empty(frames.shape, np.float32), np.empty(frames.shape[:2], READING)
         _native.correct(instruction_sets()[0], readable(frames), *self, lines, readings)
         return lines, readings

@@ -10,6 +10,7 @@ from slicefarm.engine.running_sum import sum_bytes
 from slicefarm.engine.sectors.bounds import PAIRS
 from slicefarm.engine.sectors.bundle import INNER_SAMPLES, core_samples
 from slicefarm.engine.sectors.wobble import group_size
+from slicefarm.engine.verdicts import READING
 from slicefarm.model.recipe import Origin
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import (
@@ -23,6 +24,7 @@ from slicefarm.model.sectors import (
     late_flats,
     passes,
 )
+from slicefarm.model.steps import at_stage
 
 _FIELD_BYTES, _STRIPES_BYTES = 128, 1400
 """For each pixel of a line: its flat field, and the work of finding its stripes."""
@@ -58,19 +60,22 @@ class Footprint(NamedTuple):
         """
         columns, references = settings.columns // settings.bin, settings.darks + settings.flats
         exposure_bytes = 4 * columns if settings.bin > 1 or settings.tilt_deg else settings.row_bytes
+        is_corrected = bool(settings.corrections)
         parts = PARTS * SPLITS * settings.remove_rings
         held_bytes = references * exposure_bytes + (_FIELD_BYTES + 8 * parts) * columns
         held_bytes += 2 * PAIRS * exposure_bytes * (in_sectors(settings) and is_corrected_late(settings))
         if settings.paganin and late_flats(settings):
             held_bytes += settings.angles // group_size(settings) * max(exposure_bytes, 2 * columns)
+        held_bytes += settings.angles * (4 * columns * settings.holds_sinograms + READING.itemsize) * is_corrected
         judging_bytes = references * (exposure_bytes + _JUDGING_BYTES * min(columns, MOST_PARTS * PART_COLUMNS))
         scratch_bytes = max(judging_bytes, _STRIPES_BYTES * columns * bool(parts))
         held_angles = 2 * min(OPENING, settings.angles) + bool(settings.measured_angles) * settings.angles // 8
-        opening_bytes = held_angles * (4 * columns if settings.paganin else exposure_bytes)
+        opening_bytes = held_angles * (4 * columns if settings.paganin or is_corrected else exposure_bytes)
         line_bytes, one_sum_bytes = (
             held_bytes + scratch_bytes,
             max(sum_bytes(some, 1) + _more_for_sectors(some) for some in (settings, as_summed(settings))),
         )
+        one_sum_bytes += settings.slice_bytes * bool(at_stage(settings.own_steps, "slice"))
         margins = min(2 * settings.margin_rows, (origin or settings).rows // settings.bin - 1)
         tables_bytes = _ANGLE_BYTES * settings.angles * (settings.angles > _MANY_ANGLES)
         if not (sweep := origin and origin.asked.sweep):

@@ -12,6 +12,7 @@ from slicefarm.engine.chosen import ReadBand
 from slicefarm.engine.full_turn import check_geometry
 from slicefarm.engine.running_sum import sum_bytes
 from slicefarm.engine.sectors.bundle import BUNDLE
+from slicefarm.engine.steps.trial import with_tried_steps
 from slicefarm.engine.sweeps import Sums
 from slicefarm.engine.threads import Threads
 from slicefarm.model.errors import invalid
@@ -41,6 +42,7 @@ def reconstruct(
         raise invalid(f"Cannot reconstruct {rows}. Choose consecutive rows from 0 to {settings.slices - 1}.")
     check_geometry(settings)
     _ = settings.known_center
+    settings = _tried_here(settings, threads)
     yield from _slices(settings, read_band, threads, rows, None, on_flaws)
 
 
@@ -56,9 +58,15 @@ def reconstruct_sweep(
 
     `found` is the search's `by_value`.
     """
-    settings = sweep.applied_to(settings)
+    settings = sweep.applied_to(_tried_here(settings, threads))
     read_once = read_band if settings.margin_rows else functools.cache(read_band)
     yield from _slices(settings, read_once, threads, range(len(sweep.numbers)), sweep, on_flaws, found)
+
+
+def _tried_here(settings: ScanSettings, threads: Threads) -> ScanSettings:
+    """A recipe's steps keep their versions, and are refused at any other."""
+    is_known = all(step.installed for step in settings.own_steps)
+    return settings if is_known else with_tried_steps(settings, threads.hosts)
 
 
 def _slices(

@@ -94,7 +94,7 @@ class Summing(abc.ABC):
         self._used = {kind: np.array(settings.used(kind), int) for kind in FRAME_KINDS}
         settings = settings.chosen  # Frames that are not used are dropped as they come in.
         self._settings, self._rows, self._threads = settings, rows, threads
-        self._summed = 0
+        self._summed, self._measured = 0, NONE
         self._exposures = no_references(len(lines), settings.columns)
         self._field: FlatField | None = None
         self._verdicts: dict[FrameKind, np.ndarray] = {}
@@ -172,15 +172,32 @@ class Summing(abc.ABC):
             frames = frames if len(wanted) == count else frames[wanted]
             if self._raw.bin > 1 and kind != "darks":
                 self._count_clipped_before_binning(kind, int(np.searchsorted(used, first)), frames)
-            frames = self._resampler(frames)
-            if kind == "projections":
-                self._add_projections(frames)
-            elif len(frames):
-                self._exposures[kind].append(frames.copy())
-            self._given[kind] += count
-            if count and self._field and self._is_whole:
-                self._take_closing_flats()
-                self._all_added(self._field)
+            self._take(kind, self._resampler(frames), count)
+
+    def add_lines(self, kind: FrameKind, lines: np.ndarray, count: int, readings: np.ndarray = NONE) -> None:
+        """For engine/steps, in place of `add`: of the next `count` frames those that are used, already resampled.
+
+        Projections are judged by these `readings`, (projection, row), and not by their own.
+        """
+        with self._changing:
+            if readings.size:
+                self._measured = np.concatenate([self._measured, readings]) if self._measured.size else readings
+            self._take(kind, lines, count)
+
+    def _take(self, kind: FrameKind, frames: np.ndarray, count: int) -> None:
+        if kind == "projections":
+            self._add_projections(frames)
+        elif len(frames):
+            self._exposures[kind].append(frames.copy())
+        self._given[kind] += count
+        if count and self._field and self._is_whole:
+            self._take_closing_flats()
+            self._all_added(self._field)
+
+    @property
+    def count(self) -> int:
+        """Of its sums."""
+        return self._count
 
     def hopeless_rows(self) -> list[int]:
         """Those that are known so far to need another pass."""
@@ -309,6 +326,9 @@ class Summing(abc.ABC):
         raw = frames
         frames, readings = self._retrieval.filtered(frames) if self._retrieval else (frames, NONE)
         readings = self._judging.readings(frames) if self._judging else readings
+        if self._measured.size:
+            readings, self._measured = np.split(self._measured, [len(frames)])
+            readings = np.repeat(readings, len(self._centers), axis=1)
         lines, totalled = Lines(frames, self._summed, field, NONE, screen.histories, readings), None
         if self._stripes and field is self._deciding and not (opening or change):
             totalled = self._spread_and_total(lines, self._stripes)

@@ -11,6 +11,7 @@ from slicefarm.engine.chosen import ReadBand
 from slicefarm.engine.rounding import Rounded
 from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.sectors.sector_sum import Closed, SectorSum
+from slicefarm.engine.steps.corrector import Corrector, behind_the_seam
 from slicefarm.engine.sums_memory import KeptSector
 from slicefarm.engine.threads import Threads
 from slicefarm.model.engines import AsIn09
@@ -83,10 +84,15 @@ class Sums:
         self.band = settings.with_margins(own)
         """The rows that `add` takes. A sweep's are those that its widest value needs, whichever values are here."""
         self._places: dict[int, tuple[RunningSum | SectorSum, int]] = {}
+        self._correctors: dict[RunningSum | SectorSum, Corrector] = {}
 
         def begin(some: range, one: ScanSettings, rows: int, first: int, centers: Sequence[float] = ()) -> None:
             kind = SectorSum if not exact and in_sectors(one) else RunningSum
-            part = kind(settings if centers and isinstance(one, AsIn09) else one, rows, threads, first, centers)
+            summed = settings if centers and isinstance(one, AsIn09) else one
+            part = kind(behind_the_seam(one) if one.corrections else summed, rows, threads, first, centers)
+            if one.corrections:
+                center = settings.center if centers else one.center
+                self._correctors[part] = Corrector(one, range(first, first + rows), threads, part, center)
             self._places |= {number - slices.start: (part, row) for row, number in enumerate(some)}
 
         for some in [slices[first : last + 1] for first, last in runs_of(sorted(exact))] or [slices]:
@@ -98,7 +104,7 @@ class Sums:
                 begin(some, settings.changed({"center": nearest}).as_wide_as(settings), 1, own.start, centers)
             else:  # Each value needs a sum of its own, with the margins that suit it.
                 for number in some:
-                    one = settings.changed({sweep.setting: sweep.values[number]})
+                    one = sweep.at(settings, sweep.values[number])
                     if found:  # The slices of a sweep have one width.
                         one = replace(one, center=found[number]).as_wide_as(settings)
                     begin(range(number, number + 1), one, 1, own.start)
@@ -106,7 +112,7 @@ class Sums:
         """Kept until the first projection shows which rows plainly need the exact pass."""
         can_begin = settings.center is not None and (has_linear_flats(settings) or not late_flats(settings))
         if (
-            not (sweep or exact or settings.measured_angles or threads.memory.spills)
+            not (sweep or exact or settings.corrections or settings.measured_angles or threads.memory.spills)
             and in_sectors(settings)
             and can_begin
         ):
@@ -130,7 +136,9 @@ class Sums:
             self._references.append((kind, frames.copy()))
 
     def _feed(self, part: RunningSum | SectorSum, kind: FrameKind, frames: np.ndarray) -> None:
-        part.add(kind, frames[:, part.band.start - self.band.start :][:, : len(part.band)])
+        taker = self._correctors.get(part, part)
+        if not (isinstance(part, SectorSum) and part.has_strayed):
+            taker.add(kind, frames[:, taker.band.start - self.band.start :][:, : len(taker.band)])
 
     def _begin_exact_rows(self, rows: list[int], references: list[tuple[FrameKind, np.ndarray]]) -> None:
         """Only if all need it, as for a full turn beside a slit. Otherwise two kinds of sums would need memory."""
@@ -179,6 +187,8 @@ class Sums:
         part, row = self._places.get(index, (None, 0))
         if alone and isinstance(part, SectorSum):
             part.hurry(row)
+        if part in self._correctors and (finals := self._correctors[part].finals):
+            return Closed(finals[row], [])
         if isinstance(part, RunningSum):
             return None if row in part.hopeless_rows() else Closed(part.final(row), [])
         return part.close(row) if part else None
@@ -195,4 +205,4 @@ class Sums:
 
     def flaws(self, index: int) -> Flaws:
         part, row = self._places[index]
-        return part.flaws(row)
+        return self._correctors[part].flaws(row) if part in self._correctors else part.flaws(row)

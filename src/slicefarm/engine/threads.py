@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Self, TypeVar
 
 from slicefarm.engine import _native
+from slicefarm.engine.steps.hosts import Hosts
 from slicefarm.engine.sums_memory import SumsMemory
 from slicefarm.model.errors import invalid
 
@@ -32,7 +33,7 @@ class Threads:
         self.instruction_set = instruction_set or available[0]
         if self.instruction_set not in available:
             raise invalid(f"This CPU cannot run {instruction_set!r}. Use one of {', '.join(available)}.")
-        self.memory = SumsMemory()
+        self.memory, self.hosts = SumsMemory(), Hosts()
         self._team: _native.Team | None = _native.new_team(count)
 
     @property
@@ -53,4 +54,5 @@ class Threads:
         return self
 
     def __exit__(self, *_: object) -> None:
+        self.hosts.keep_only()
         self._team = None  # The threads end with the last reference, so a running `add` finishes safely.

@@ -24,6 +24,7 @@ from slicefarm.engine.check import (
     report_of,
     weigh_all_rows,
 )
+from slicefarm.engine.steps.trial import with_tried_steps
 from slicefarm.local.limits import raise_open_file_limit
 from slicefarm.model.errors import invalid
 from slicefarm.model.flaws import total_flaws
@@ -42,6 +43,7 @@ from slicefarm.model.recipe import (
 from slicefarm.model.report import Report
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import with_found_center
+from slicefarm.model.steps import engine_with
 from slicefarm.sources.files import FileScan
 from slicefarm.sources.files.choices import choices_of
 from slicefarm.sources.files.comparison import Guard
@@ -92,6 +94,9 @@ class Computation:
     threads: engine.Threads
     scratch: Path
     """A folder for compressed frames, which are unpacked once."""
+
+    def __post_init__(self) -> None:
+        self.scan.settings = with_tried_steps(self.scan.settings, self.threads.hosts)
 
     def rows(self, rows: range, trust_angles: bool, take: Take, spare_bytes: int = 0) -> Recipe:
         """The frames are checked first, so that wrong angles are refused before any time is spent on them."""
@@ -161,7 +166,7 @@ class Computation:
         return Recipe(
             id=uuid.uuid4().hex,
             settings=msgspec.structs.replace(settings, rows=count * size),
-            engine=engine.fingerprint(),
+            engine=engine_with(engine.fingerprint(), settings.own_steps),
             software=SOFTWARE,
             search=search,
             origin=Origin(scan=self.name, scan_id="", rows=settings.rows, asked=asked),

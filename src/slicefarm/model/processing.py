@@ -5,12 +5,14 @@ commands that reconstruct, and a part of what is recorded with results and expor
 """
 
 import difflib
+import re
 from collections.abc import Collection, Iterable, Mapping
-from typing import TYPE_CHECKING, Annotated, Any, Literal, NamedTuple, get_args
+from typing import TYPE_CHECKING, Annotated, Any, Literal, NamedTuple, cast, get_args
 
 import msgspec
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.steps import MOST_STEPS, Step, at_stage
 
 FilterName = Literal["ramlak", "shepp", "hann", "parzen"]
 
@@ -65,6 +67,12 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
     ] = None
     """It turns `remove_rings` on, which alone means 1. At 3 it leaves a quarter of the tooth's wide rings. It is off
     because it computes more and can change a centred sample. Turn it on if rings are left. See journal/rings.md."""
+    ring_method: Annotated[
+        Literal["average", "sorting"] | None,
+        About("Ring removal. Sorting also takes stripes that change with the brightness. Usually average."),
+    ] = None
+    """It turns `remove_rings` on. For columns with a wrong gain curve, sorting cuts the error from 0.23 to 0.08. It is
+    off because no sum can begin before the last frame. Turn it on if rings are left. See journal/steps.md."""
     remove_zingers: Annotated[
         bool, About("Take out bright spots of single projections. Usually off.", off="--keep-zingers")
     ] = False
@@ -86,6 +94,16 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
     distance_mm: Annotated[
         float | None, About("From the sample to the detector, for phase retrieval.", (1e-6, 1e6))
     ] = None
+    beam_hardening: Annotated[
+        tuple[float, ...] | None,
+        About("Each line integral p becomes C1 p + C2 p^2 + ...", off="none", metavar="C1,C2,..."),
+    ] = None
+    """It cut a phantom's error from 0.99 to 0.09. Turn it on with a calibration of your beam. See journal/steps.md."""
+    steps: Annotated[
+        tuple[Step | str, ...] | None,
+        About("A step that the operator has installed. Repeat for more.", off="none", metavar="NAME[:KEY=VALUE,...]"),
+    ] = None
+    """They become `Step`s, which `own_steps` gives."""
 
     closing_flats: Annotated[
         int | None,
@@ -106,17 +124,48 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
     0.66. Turn it on if the warnings name frames that you know to be good. See journal/bad-frames.md."""
 
     def check_processing(self) -> None:
-        if self.ring_strength:
+        if self.ring_strength or self.ring_method:
             msgspec.structs.force_setattr(self, "remove_rings", True)
         for name, (_, about) in SETTINGS.items():
             if about.within and (value := getattr(self, name)) not in (None, msgspec.UNSET):
                 require_within(name, value, *about.within)
+        if self.ring_method == "average":
+            msgspec.structs.force_setattr(self, "ring_method", None)
+        take_corrections(self)
+        for name in CORRECTIONS:  # Unset ones are left out of answers and records, so earlier releases can read those.
+            msgspec.structs.force_setattr(self, name, getattr(self, name) or msgspec.UNSET)
+
+    @property
+    def own_steps(self) -> tuple[Step, ...]:
+        return cast("tuple[Step, ...]", self.steps or ())
+
+    @property
+    def corrections(self) -> list[str]:
+        """The names of those that are asked for. With any, the frames pass through engine/steps."""
+        return [name for name in CORRECTIONS if getattr(self, name)]
+
+    @property
+    def removes_rings_first(self) -> bool:
+        """In front of the other corrections, and not in the sum behind them."""
+        return bool(self.ring_method or (self.remove_rings and self.paganin and self.corrections))
+
+    @property
+    def holds_sinograms(self) -> bool:
+        """So nothing is summed before the last projection."""
+        return self.removes_rings_first or bool(self.steps and at_stage(self.own_steps, "sinogram"))
+
+    @property
+    def has_late_steps(self) -> bool:
+        """So no part of a slice is known before the last projection."""
+        return self.holds_sinograms or bool(self.steps and at_stage(self.own_steps, "slice"))
 
 
 SETTINGS: dict[str, tuple[Any, About]] = {name: get_args(kind) for name, kind in Processing.__annotations__.items()}
 """The type of each, and what else is known of it."""
 QUANTITIES = [name for name, (kind, _) in SETTINGS.items() if kind in (float, float | None) and name != "center_guess"]
-"""Those that can be swept."""
+"""The settings that are real numbers."""
+CORRECTIONS = ("ring_method", "beam_hardening", "steps")
+_MOST_COEFFICIENTS = 10
 COUNTING = {"flats": ("skip_flats", "closing_flats"), "darks": ("skip_darks",)}
 """The settings that count one kind of frame, and so mean nothing once other frames take its place."""
 
@@ -136,6 +185,42 @@ def drop_repeats(settings: Changes) -> None:
             msgspec.structs.force_setattr(settings, name, tuple(dict.fromkeys(numbers)))
 
 
+def can_be_swept(name: str) -> bool:
+    return name in QUANTITIES or bool(re.fullmatch(r"beam_hardening\.[1-9]|steps\.[\w.-]{1,100}\.[\w-]{1,100}", name))
+
+
+def with_number(settings: Processing, name: str, number: float) -> dict[str, Any]:
+    """The changes that give it to a setting, or to a place within one. The name `can_be_swept`."""
+    setting, _, place = name.partition(".")
+    if setting == "beam_hardening":
+        factors = dict(enumerate(settings.beam_hardening or (1.0,), 1)) | {int(place): number}
+        return {setting: tuple(factors.get(power, 0.0) for power in range(1, max(factors) + 1))}
+    if setting != "steps":
+        return {name: number}
+    own, _, key = place.rpartition(".")
+    if len(steps := [step for step in settings.own_steps if step.name == own]) != 1 or key not in steps[0].values:
+        raise invalid(f"To sweep {name}, the scan needs the step {own} just once, and with some value for {key}.")
+    is_whole = isinstance(steps[0].values[key], int) and float(number).is_integer()
+    changed = msgspec.structs.replace(steps[0], values=steps[0].values | {key: int(number) if is_whole else number})
+    return {setting: tuple(changed if step.name == own else step for step in settings.own_steps)}
+
+
+def take_corrections(settings: Changes) -> None:
+    """Checks them. A program may give any sequences, and steps as text."""
+    if settings.steps:
+        if isinstance(settings.steps, str):
+            raise invalid(f"steps is a list, such as [{settings.steps[:100]!r}].")
+        require_within("The number of steps", len(settings.steps), 1, MOST_STEPS)
+        msgspec.structs.force_setattr(settings, "steps", tuple(map(Step.of, settings.steps)))
+    if isinstance(given := settings.beam_hardening, Iterable) and (factors := tuple(map(float, given))):
+        require_within("The number of coefficients in beam_hardening", len(factors), 1, _MOST_COEFFICIENTS)
+        for factor in factors:
+            require_within("A coefficient of beam_hardening", factor, -1e6, 1e6)
+        if not any(factors):
+            raise invalid("beam_hardening has only zeros, which would leave nothing of the sample. 1 changes nothing.")
+        msgspec.structs.force_setattr(settings, "beam_hardening", factors)
+
+
 def given(settings: Changes) -> dict[str, Any]:
     return {
         name: value
@@ -145,8 +230,8 @@ def given(settings: Changes) -> dict[str, Any]:
 
 
 def merged(earlier: Mapping[str, Any], later: Mapping[str, Any]) -> dict[str, Any]:
-    """A turn and picked projections replace each other. Keeping rings drops their strength, and a centre its guess."""
-    replaced: dict[str, Any] = {"ring_strength": None} if later.get("remove_rings") is False else {}
+    """A turn and picked projections replace each other. Keeping rings drops how they go, and a centre its guess."""
+    replaced: dict[str, Any] = dict.fromkeys(("ring_strength", "ring_method") * (later.get("remove_rings") is False))
     replaced |= {"turn": None, "pick_projections": ()} if later.keys() & {"turn", "pick_projections"} else {}
     replaced |= {"center_guess": None} if later.get("center") is not None else {}
     return {**earlier, **replaced, **later}

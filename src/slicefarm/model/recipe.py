@@ -13,7 +13,18 @@ from slicefarm.model.errors import invalid
 from slicefarm.model.metadata import ScanMetadata, checked, joined
 from slicefarm.model.output import MAX_SIDE_IN_0_8
 from slicefarm.model.phase import check_optics
-from slicefarm.model.processing import COUNTING, QUANTITIES, Changes, drop_repeats, given, merged
+from slicefarm.model.processing import (
+    CORRECTIONS,
+    COUNTING,
+    QUANTITIES,
+    Changes,
+    can_be_swept,
+    drop_repeats,
+    given,
+    merged,
+    take_corrections,
+    with_number,
+)
 from slicefarm.model.report import Report
 from slicefarm.model.scan import FRAME_KINDS, MAX_SIDE, FrameKind, ScanSettings, slot
 from slicefarm.model.selection import Run, numbers_of, runs, runs_of
@@ -121,11 +132,16 @@ class Sweep(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
         """Whether the search gives another centre for each value."""
         return self.setting == "tilt_deg"
 
+    def at(self, settings: ScanSettings, number: float) -> ScanSettings:
+        return settings.changed(with_number(settings, self.name, number))
+
     def applied_to(self, settings: ScanSettings) -> ScanSettings:
         """Checks it. The middle centre decides the width of all its slices, and the widest margins what is read."""
         settings.slices_of(self.row, self.row + 1)
         others = [name for name in QUANTITIES if name != "center"]
-        if (self.setting not in others or self.centers) if self.setting is not None else self.values:
+        others += ["beam_hardening.POWER", "steps.NAME.KEY"]
+        is_other = self.setting != "center" and can_be_swept(self.setting or "")
+        if (not is_other or self.centers) if self.setting is not None else self.values:
             raise invalid(
                 f"A sweep has either centers, or a setting and its values. The settings are {', '.join(others)}."
             )
@@ -138,12 +154,12 @@ class Sweep(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
             return settings.changed({"center": self.centers[len(self.centers) // 2]})
         # No value's checks or margins depend on the angles, and going through 30,000 for each would take seconds.
         one_view = settings.first_volume.changed({"angles_deg": (0.0,), "turn": None, "skip_projections": ()})
-        each = {value: one_view.changed({self.setting: value}) for value in self.values}
+        each = {value: self.at(one_view, value) for value in self.values}
         for one in each.values():
             check_optics(one, one.columns)
         if self.setting in ("energy_kev", "distance_mm", "pixel_size_um") and not settings.paganin:
             raise invalid(f"{self.setting} changes no slice without phase retrieval. Give paganin too.")
-        return settings.changed({self.setting: max(each, key=lambda value: each[value].margin_rows)})
+        return self.at(settings, max(each, key=lambda value: each[value].margin_rows))
 
 
 class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -171,6 +187,7 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
 
     def __post_init__(self) -> None:
         drop_repeats(self)
+        take_corrections(self)
         msgspec.structs.force_setattr(self, "metadata", checked(self.metadata))
         for name in (*QUANTITIES, "center_guess", "deadline_s"):  # JSON would make these null, which changes nothing.
             if isinstance(value := getattr(self, name), numbers.Real) and not math.isfinite(value):
@@ -188,10 +205,15 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
         if (sweep := self.sweep) and (sweep.name in given(self) or self.row_range):
             raise invalid(f"This sweep has its own row and {sweep.name}. Leave out {sweep.name} and row_range.")
 
+    def as_in_0_10(self) -> "Rerun":
+        """Without turning corrections off. No scan had any, and nodes of that release could not read it."""
+        off: dict[str, object] = {name: None for name in CORRECTIONS if getattr(self, name) in ((), "average")}
+        return msgspec.structs.replace(self, **off | ({"remove_rings": True} if "ring_method" in off else {}))
+
     def then(self, later: "Rerun") -> "Rerun":
         """What a re-run of this re-run asks of the original. Rows and frames keep the original's numbers."""
         recipe, sweep, row_range = given(self), later.sweep, later.row_range
-        if not sweep and self.sweep and self.sweep.name not in given(later) and not later.row_range:
+        if not sweep and self.sweep and self.sweep.name.partition(".")[0] not in given(later) and not later.row_range:
             sweep = self.sweep
         if not row_range and self.row_range and (not sweep or sweep.row in range(*self.row_range)):
             row_range = self.row_range  # A sweep of one of these rows keeps them for the re-run that ends it.
@@ -201,6 +223,8 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
             }
         if self.remove_rings is False and not self.ring_strength and later.remove_rings:
             recipe["ring_strength"] = 1.0  # The original's was dropped, but leaving it out would bring it back.
+        if self.remove_rings is False and not self.ring_method and (later.remove_rings or later.ring_strength):
+            recipe["ring_method"] = "average"
         windows = {name: value for name, value in self.windows.items() if not (later.sweep and name == "volumes")}
         return Rerun(
             **merged(recipe | windows, given(later) | later.windows),

@@ -22,6 +22,7 @@ from slicefarm.model.processing import Numbers, Processing, drop_repeats, merged
 from slicefarm.model.selection import runs, turns, turns_across_pauses
 from slicefarm.model.series import MAX_PROJECTIONS as MAX_PROJECTIONS
 from slicefarm.model.series import SERIES_FIELDS, check_series, first_volume_of, volume_of
+from slicefarm.model.steps import Sizes, Step, most_margin, rows_for, widened
 from slicefarm.model.wedges import arc_deg, missing_wedges
 from slicefarm.model.windowing import Windowing
 
@@ -80,6 +81,10 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     """None becomes unset, and so is left out of answers. Clients of 0.8.0 refuse the field."""
     tolerance: float | UnsetType | None = UNSET  # type: ignore[assignment]
     """Likewise, since earlier releases take only a number. `rms_tolerance` is always one."""
+    ring_method: Literal["average", "sorting"] | UnsetType | None = UNSET  # type: ignore[assignment]
+    beam_hardening: tuple[float, ...] | UnsetType | None = UNSET  # type: ignore[assignment]
+    steps: tuple[Step | str, ...] | UnsetType | None = UNSET  # type: ignore[assignment]
+    """So do all the `CORRECTIONS`."""
     keep_blanks: bool | UnsetType = UNSET
     """The frames are cut from taller ones, whose blanks are skipped already. Zeros in these rows make no blank."""
     measured_angles: bool | UnsetType = UNSET
@@ -319,7 +324,11 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     @functools.cached_property
     def margin_rows(self) -> int:
-        """A slice is made from its own bin of rows, and from this many above it and below it."""
+        """A slice is made from its own bin of rows, and from up to this many above it and below it."""
+        return self._even_margin + most_margin(self.own_steps)
+
+    @functools.cached_property
+    def _even_margin(self) -> int:
         climb = self.columns / self.bin / 2 * math.tan(math.radians(abs(self.tilt_deg)))
         return phase_margin(decay_pixels(self) / self.bin) + (math.ceil(climb) + 1 if climb else 0)
 
@@ -329,8 +338,12 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     def with_margins(self, slices: range) -> range:
         """The detector's rows that these slices are made from."""
-        first, stop = max(0, slices.start - self.margin_rows), min(self.slices, slices.stop + self.margin_rows)
-        return range(self.bin * first, self.bin * stop)
+        rows = widened(rows_for(self.own_steps, slices, self.slices), self._even_margin, self.slices)
+        return range(self.bin * rows.start, self.bin * rows.stop)
+
+    @property
+    def sizes(self) -> Sizes:
+        return Sizes(self.chosen.angles, self.columns // self.bin, self.slice_columns)
 
     def slices_of(self, first: int, stop: int) -> range:
         """Those whose bins hold any of these rows of the detector."""

@@ -41,6 +41,8 @@ def least_columns(settings: ScanSettings) -> float:
 
 def in_sectors(settings: ScanSettings) -> bool:
     """Such a scan can be summed without its centre and its `late_flats`. A centre far from the guess ends that."""
+    if settings.has_late_steps:
+        return False
     if settings.measured_angles and (settings.turn is not None or not _about(settings)[2]):
         return False  # Not until they have all come.
     if settings.columns // settings.bin < least_columns(settings) or settings.rms_tolerance < LEAST_TOLERANCE:
@@ -145,8 +147,8 @@ def as_summed(settings: ScanSettings) -> ScanSettings:
 
 
 def late_flats(settings: ScanSettings) -> int:
-    """So many of the last flats are needed only to close a slice."""
-    has_both = 0 < (settings.chosen.closing_flats or 0) < settings.chosen.flats
+    """So many of the last flats are needed only to close a slice. Corrections, which are not linear, need all."""
+    has_both = not settings.corrections and 0 < (settings.chosen.closing_flats or 0) < settings.chosen.flats
     return (settings.closing_flats or 0) if has_both and (has_linear_flats(settings) or in_sectors(settings)) else 0
 
 

@@ -10,7 +10,7 @@ from msgspec import UNSET
 from msgspec.structs import force_setattr, replace
 
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.processing import require_within
+from slicefarm.model.processing import CORRECTIONS, require_within
 from slicefarm.model.selection import runs
 
 if TYPE_CHECKING:
@@ -45,7 +45,7 @@ def check_series(series: "ScanSettings", most_window: int) -> None:
         require_within("Each of absent_projections", index, 0, series.angles - 1)
     for name in ("first_projection", "earlier_projections", "absent_projections"):
         force_setattr(series, name, getattr(series, name) or UNSET)
-    for name in ("center_guess", "remove_rings", "skip_darks", "skip_flats"):  # That checks and tidies the rest.
+    for name in ("center_guess", "remove_rings", "skip_darks", "skip_flats", *CORRECTIONS):  # That tidies the rest.
         force_setattr(series, name, getattr(series.first_volume, name))
 
 

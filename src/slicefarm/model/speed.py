@@ -7,6 +7,7 @@ import msgspec
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import BUNDLE, in_sectors, is_corrected_late, late_flats, passes
+from slicefarm.model.steps import BLOCK_ROWS, Stage, at_stage
 
 CORE_BYTES_PER_S = 100e6
 """What a worker can fetch or return for each of its cores."""
@@ -24,6 +25,8 @@ _RETRIEVING, _RETRIEVING_MARGIN = 0.5, 0.2
 """Phase retrieval's cost for a task's own row and for one of its margins, as a share of that of adding a row."""
 _RESAMPLING, _TILTING = 0.1, 0.3
 """Likewise, of taking in a row of the detector to bin or straighten it, and of straightening a slice's line."""
+_SEAM, _SORTING = 0.3, 1.0
+"""Likewise, of a line's way through the corrections, and of ring removal by sorting."""
 
 
 class Speed(msgspec.Struct, frozen=True, array_like=True):
@@ -47,7 +50,9 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
             work += rows * _RETRIEVING + 2 * settings.margin_rows * (_RETRIEVING_MARGIN + correcting)
         if settings.bin > 1 or settings.tilt_deg:
             work += settings.band_rows(rows) * settings.bin * _RESAMPLING + rows * _TILTING * bool(settings.tilt_deg)
-        by_engine_s = work * angles * self._samples_a_line(settings) / self.samples_per_s
+        work += (rows + 2 * settings.margin_rows) * _SEAM * bool(settings.corrections)
+        of_steps = _samples_of(settings, "projection") * (rows + settings.margin_rows) / BLOCK_ROWS
+        by_engine_s = (work * self._samples_a_line(settings) + of_steps) * angles / self.samples_per_s
         return max(by_engine_s, settings.updates(rows, angles) / self.updates_per_s)
 
     def finishing_s(self, settings: ScanSettings) -> float:
@@ -57,7 +62,9 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
         if in_sectors(settings) and is_corrected_late(settings):
             has_streaks = settings.angles < passes(settings) * side or bool(settings.sharp or settings.measured_angles)
             late = _CORRECTING + (_WOBBLE if flats and settings.paganin else has_streaks * _STREAKS)
-        return (side + late * settings.angles) * side / self.samples_per_s
+        late += settings.holds_sinograms + _SORTING * bool(settings.ring_method)
+        of_steps = _samples_of(settings, "sinogram") + _samples_of(settings, "slice")
+        return ((side + late * settings.angles) * side + of_steps) / self.samples_per_s
 
     def whole_scan_s(self, settings: ScanSettings) -> float:
         slices, angles = settings.slices, settings.angles
@@ -76,6 +83,11 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
 
     def _samples_a_line(self, settings: ScanSettings) -> int:
         return settings.slice_columns
+
+
+def _samples_of(settings: ScanSettings, stage: Stage) -> float:
+    """What one call of each of those steps is worth."""
+    return sum(step.found.samples for step in at_stage(settings.own_steps, stage)) if settings.steps else 0
 
 
 class _Sweeping(Speed, frozen=True):

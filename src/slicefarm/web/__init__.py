@@ -9,7 +9,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from slicefarm.model.config import ClusterConfig
-from slicefarm.model.processing import SETTINGS, Processing
+from slicefarm.model.processing import CORRECTIONS, SETTINGS, Processing
 
 _TYPES = {
     ".html": "text/html",
@@ -51,7 +51,8 @@ def _described(name: str) -> dict[str, object]:
     schema = msgspec.json.schema(kind)
     schema = schema.get("anyOf", [schema])[0]  # The other is null.
     usual = getattr(Processing(), name)
-    return about._asdict() | {"name": name, "type": schema.get("type"), "choices": schema.get("enum"), "usual": usual}
+    form = "json" if name in CORRECTIONS and about.off else schema.get("type")
+    return about._asdict() | {"name": name, "type": form, "choices": schema.get("enum"), "usual": usual}
 
 
 def _policy(node_urls: list[str]) -> str:

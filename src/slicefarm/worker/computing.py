@@ -33,6 +33,8 @@ from slicefarm.worker.pieces import Finished, LocalSums, Order
 from slicefarm.worker.spilling import FiledMemory, Scratch, SectorFile
 from slicefarm.worker.witness import Witness
 
+MOST_WITH_STEPS = 64
+"""Jobs with a beamline's steps have so many lanes apart, since a step may be slow or hang."""
 _SPEED_MEMORY_S = 1.5
 _MOST_WEIGHT = 0.5
 """One step cannot replace the speed: the process may have been paused during it."""
@@ -97,6 +99,8 @@ class Computer:
         self._burners = stack.enter_context(ThreadPoolExecutor(cores))
         self._pool = stack.enter_context(ThreadPoolExecutor(cores))
         self._team_turns, self._seats = _Turns(self._pool), [_Turns(self._pool) for _ in range(cores)]
+        self.hosts, self.for_steps = self._threads.hosts, stack.enter_context(ThreadPoolExecutor(2 * MOST_WITH_STEPS))
+        stack.callback(self.hosts.keep_only)  # Those threads may be waiting for a step.
         self._pieces: WeakKeyDictionary[Job[Pixels], list[_Piece]] = WeakKeyDictionary()
         self.speed = Speed(math.inf, self._cap)
 
@@ -117,7 +121,8 @@ class Computer:
         self._usage.updates += updates
         self._usage.compute_s += elapsed_s
         large = math.prod(work) * job.scan.settings.slice_columns >= _LARGE_STEP_SAMPLES
-        if elapsed_s and (large or (updates and elapsed_s >= _LEAST_MEASURED_S)) and not job.scan.sweep:
+        is_usual = not (job.scan.sweep or job.settings.corrections)
+        if elapsed_s and (large or (updates and elapsed_s >= _LEAST_MEASURED_S)) and is_usual:
             expected_s = self.speed.adding_s(job.as_summed, *work)
             weight = min(_MOST_WEIGHT, elapsed_s / _SPEED_MEMORY_S)
             self.speed = self.speed.times(1 + weight * (expected_s / elapsed_s - 1))
@@ -191,7 +196,7 @@ class Computer:
             _Piece(rows, self._seats[seat], True, self._forks[seat] if self._forks else None)
             for rows, seat in job.seats.items()
         ]
-        return own or [_Piece(job.task.rows, self._team_turns)]
+        return own or [_Piece(job.task.rows, _Turns(self.for_steps) if job.settings.steps else self._team_turns)]
 
     def _unpacked(self, chunk: ComputeChunk[Pixels], piece: _Piece) -> Iterator[NDArray[np.generic]]:
         """One core unpacks what stays in its cache, as it goes. For a team it is done ahead."""

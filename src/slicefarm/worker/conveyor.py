@@ -185,9 +185,11 @@ class Conveyor(Generic[Pixels]):
             job.rests_until_s = now_s + RETRY_S
         job.transfer_ended(fetch.began_s, now_s, in_vain=not frames)
 
-    def next_compute(self, speed: Speed) -> ComputeChunk[Pixels] | None:
-        """Chunks must be added in the order in which they are handed out."""
+    def next_compute(self, speed: Speed, with_steps: bool = False) -> ComputeChunk[Pixels] | None:
+        """Chunks must be added in the order in which they are handed out. A job with steps has one under way."""
         for job in self.jobs.values():
+            if bool(job.settings.steps) != with_steps or (with_steps and job.computing):
+                continue
             coming = job.order[(start := job.position + job.computing) : start + job.chunk_angles]
             if job.seats and job.computing > job.chunk_angles:  # Other jobs can use the other cores.
                 continue

@@ -118,8 +118,8 @@ class Job(Generic[Pixels]):
 
     @property
     def can_be_split(self) -> bool:
-        """Margins would be computed again for each run of its rows."""
-        return self.in_sectors and not (self.scan.sweep or self.settings.margin_rows)
+        """Margins would be computed again for each run of its rows, and steps need a lane of their own."""
+        return self.in_sectors and not (self.scan.sweep or self.settings.margin_rows or self.settings.steps)
 
     def seat_of(self, row: int) -> object:
         """Rows with the same one may have to wait for each other when they are closed."""

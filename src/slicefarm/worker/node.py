@@ -34,6 +34,7 @@ from slicefarm.model.messages.work import Failure, Result, Searched, Task
 from slicefarm.model.messages.workers import WINDOW_S, Part, Usage, WorkerOrders, WorkerReport
 from slicefarm.model.records import Record
 from slicefarm.model.report import RowCheck
+from slicefarm.model.steps import FAILED, engine_with
 from slicefarm.model.versions import KNOWN
 from slicefarm.net.calls import node_session
 from slicefarm.net.complaints import Complaints
@@ -44,7 +45,7 @@ from slicefarm.net.rpc import take_call
 from slicefarm.worker.band_cache import BandCache
 from slicefarm.worker.cache_room import CacheRoom
 from slicefarm.worker.checking import Checker
-from slicefarm.worker.computing import Computer
+from slicefarm.worker.computing import MOST_WITH_STEPS, Computer
 from slicefarm.worker.conveyor import MOST_SENDS, RETRY_S, ComputeChunk, Conveyor, Cut, FetchChunk, Return
 from slicefarm.worker.courier import MOST_PARCELS, Courier, Parcel
 from slicefarm.worker.fetching import Fetcher, Pixels
@@ -64,6 +65,7 @@ from slicefarm.worker.searching import search
 from slicefarm.worker.spilling import Scratch, scratch_folder
 from slicefarm.worker.stages import Stage, keep_stepping
 from slicefarm.worker.testimony import LastWords
+from slicefarm.worker.trials import Trials
 
 log = logging.getLogger(__name__)
 
@@ -143,6 +145,7 @@ class _Worker:
         self._fetcher = Fetcher(self._stores, self._usage, self._cache)
         self._scratch, self._spare_bytes = Scratch(settings.limit_share), self._memory.spare_bytes
         self._computer = Computer(self._cores, settings.gups, self._usage, stack, self._scratch, forks)
+        self._trials = Trials(self._computer.hosts, self._computer.for_steps)
         self.own_test = OwnTest(self._computer.calibrate)
         self._returner = Returner(name, config.placement if self._behind_link else "tier", self._stores, self._usage)
         self._packers = stack.enter_context(ThreadPoolExecutor(self._cores))
@@ -194,6 +197,7 @@ class _Worker:
             fetching,
             of_jobs(_FETCH_LANES, lambda: conveyor.next_fetch(time.monotonic(), from_archive=True), self._fetch),
             adding,
+            of_jobs(MOST_WITH_STEPS, lambda: conveyor.next_compute(self._computer.speed, True), self._add, True),
             of_jobs(MOST_SENDS, lambda: conveyor.next_send(time.monotonic()), self._send),
             of_jobs(MOST_SENDS, lambda: self._unchecked.popleft() if self._unchecked else None, self._tell_checked),
             of_jobs(self._cores, self._next_return, self._pack, on_threads=True),
@@ -235,6 +239,7 @@ class _Worker:
             self._stores.down, self._leader.hold_s = set(orders.stores_down), orders.hold_s
             self._stores.crowded, self._stores.homes = orders.crowding, orders.homes
             self._stores.members.change(orders.members)
+            self._trials.ordered(orders.trials, self.own_test.newest)
             self._parts[:0] = self._courier.saved_parts() if orders.term != self._conveyor.term else []
             with self._hops.hearing(lambda: self._conveyor.scans):
                 for task, error in self._conveyor.orders_received(orders).items():
@@ -360,7 +365,7 @@ class _Worker:
             self._unsure.append((stored, check))
             return
         noted = replace(record, flaws=self._computer.flaws(job, row))
-        engine = self.own_test.engines[job.scan.engine]
+        engine = engine_with(self.own_test.engines[job.scan.engine], job.settings.own_steps)
         check = self._checker.with_heft(job, row, check)
         result = Result(self._boot, job.scan.id, row, job.scan.inputs, engine, noted, check, members)
         self._outbox.add(result)
@@ -447,8 +452,9 @@ class _Worker:
         log.error("%s failed.", task, exc_info=error)
         self._conveyor.task_failed(task)
         traceback.clear_frames(error.__traceback__)  # They hold the task's memory.
-        text = "".join(traceback.format_exception_only(error)).strip()
-        self._untested.append(Failure(task, text[:_MOST_ERROR_LENGTH], secrets.token_hex(8)))
+        is_final = isinstance(error, Problem) and error.code == FAILED
+        text = str(error) if is_final else "".join(traceback.format_exception_only(error)).strip()
+        self._untested.append(Failure(task, text[:_MOST_ERROR_LENGTH], secrets.token_hex(8), is_final=is_final))
 
     def _next_failures(self) -> list[Failure] | None:
         failures, self._untested = self._untested, []
@@ -461,11 +467,13 @@ class _Worker:
 
     def _report(self) -> WorkerReport:
         conveyor, parts, self._parts = self._conveyor, self._parts, []
+        engines = [*self.own_test.engines.values(), *self._trials.engines(self.own_test.newest)]
         return WorkerReport(
             name=self._name,
             boot=self._boot,
             engine=(shared := self.own_test.engines.get(VERSIONS[KNOWN.oldest], "")),
-            other_engines=tuple(each for each in self.own_test.engines.values() if each != shared),
+            other_engines=tuple(each for each in engines if each != shared),
+            tried=self._trials.answers(),
             behind_link=self._behind_link,
             rack=self._rack,
             is_ephemeral=self._is_ephemeral,

@@ -5,6 +5,7 @@ import logging
 from collections.abc import Awaitable, Callable
 
 from slicefarm import engine
+from slicefarm.model.engines import VERSIONS
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import wait_until_set
 
@@ -21,6 +22,10 @@ class OwnTest:
         self.engines: dict[str, str] = {}
         """By version: the fingerprints of what this machine computes."""
         self._first_engines = self.engines
+
+    @property
+    def newest(self) -> str:
+        return self.engines.get(VERSIONS[max(VERSIONS)], "")
 
     @property
     def has_failed(self) -> bool:

@@ -27,6 +27,8 @@ from slicefarm.blobs.slices import Packed, pack_slice
 from slicefarm.engine.check.sinogram import binned
 from slicefarm.engine.footprint import Footprint
 from slicefarm.engine.rounding import rounded
+from slicefarm.engine.steps.stages import within
+from slicefarm.engine.sweeps import Sums
 from slicefarm.model.errors import unavailable
 from slicefarm.model.measured import less_many_turns
 from slicefarm.model.messages.work import Preview, Task
@@ -34,6 +36,7 @@ from slicefarm.model.messages.workers import StandIns
 from slicefarm.model.scan import FRAME_KINDS, USUAL_DEADLINE_S, FrameKind, ScanSettings, slot
 from slicefarm.model.sectors import in_sectors, with_found_center
 from slicefarm.model.segments import outer_id
+from slicefarm.model.steps import at_stage
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import Bell
@@ -201,7 +204,10 @@ class Previewer:
 
     async def _preview(self, order: _Order) -> None:
         scan, row, size, job = order.scan, order.row, order.size, order.job
-        if order.lags and (sketch := order.sketch_within(self._room.size_bytes)):
+        sketch = order.sketch_within(self._room.size_bytes) if order.lags else None
+        if lacked := scan.settings.own_steps if sketch else at_stage(scan.settings.own_steps, "slice"):
+            order.assumed.append(f"It goes without the steps {', '.join(step.name for step in lacked)}.")
+        if sketch:
             # It also keeps the staged frames that the job would let go of meanwhile.
             kept_bytes = len(job.staged) * job.band_bytes if job and job.computable else 0
             async with self._room.taking(sketch[1] + kept_bytes):
@@ -341,9 +347,10 @@ def _sketched(
     if coarse := joined > 1:
         frames = {kind: binned(some[:, 0].astype(np.float32), joined)[:, None] for kind, some in frames.items()}
     with engine.Threads(1) as threads:
-        running = engine.RunningSum(few, 1, threads, first)
+        running = Sums(few, range(first, first + 1), threads, exact=[0])
+        rows = within(running.band, settings.with_margins(range(first, first + 1)))
         for kind in FRAME_KINDS:
-            running.add(kind, frames[kind])
+            running.add(kind, frames[kind][:, rows])
         image = running.estimate(0).image
     for axis, step in ((0, 1), (1, -1)) if coarse else ():  # The axis is on a pixel, and so not amid its fine ones.
         image += (np.roll(image, step, axis) - image) * ((joined - 1) / 2 / joined)
@@ -365,6 +372,8 @@ def _for_a_sketch(
         slice_width=settings.unbinned_slice_columns,
         remove_rings=False,
         ring_strength=None,
+        ring_method=None,
+        steps=None,
         closing_flats=None,
         center_guess=None,
         tolerance=0,

@@ -23,6 +23,7 @@ from slicefarm.coordinator.api.reading import get_frame, get_packed, get_slice
 from slicefarm.coordinator.api.requests import TermHandler, count, scan_of, volume_of, wait_s
 from slicefarm.coordinator.api.series import finish_series, get_volume, get_volume_recipe
 from slicefarm.coordinator.api.upgrades import finalize, get_versions, require_version
+from slicefarm.coordinator.core.admitting.trials import UNDER_WAY
 from slicefarm.coordinator.core.health.overview import cluster_status
 from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.coordinator.core.queued import Queued
@@ -43,11 +44,12 @@ from slicefarm.model.old_formats import (
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import ScanSettings, scan_name
 from slicefarm.model.summaries import is_shortened, unpack_gaps
-from slicefarm.model.versions import ACQUISITIONS, PARTS_OF_SERIES
+from slicefarm.model.versions import ACQUISITIONS, CORRECTIONS, PARTS_OF_SERIES
 from slicefarm.net.calls import handshake_of
 from slicefarm.net.server import GROUP, SCAN_PATH, json_response, parse, read_json, requested_scan
 
 _PUBLICATIONS_A_PAGE = 2048
+_ASKS_FOR_TRIALS, _TRIALS_EVERY_S = 50, 0.1
 _REFUSING_EVERY_S = 0.1
 _MANIFEST_WAIT_S = 2.0
 """A status must tell of lost or unreachable data also while the archive hangs."""
@@ -59,7 +61,7 @@ def _listing_refusals(handler: TermHandler) -> TermHandler:
         asked = request.match_info
         name = f"{asked['group']}/{asked.get('rerun', asked['name'])}"
         try:
-            response = await handler(term, request)
+            response = await _once_steps_are_tried(handler, term, request)
         except Problem as problem:
             if problem.status < 500 and not _is_dry_run(request):
                 term.farm.logbook.add("refused", name, problem.detail, problem.code, problem.extra)
@@ -71,6 +73,17 @@ def _listing_refusals(handler: TermHandler) -> TermHandler:
         return response
 
     return handle
+
+
+async def _once_steps_are_tried(handler: TermHandler, term: Term, request: web.Request) -> web.Response:
+    for _ in range(_ASKS_FOR_TRIALS):
+        try:
+            return await handler(term, request)
+        except Problem as problem:
+            if problem.code != UNDER_WAY:
+                raise
+        await term.changed(UNDER_WAY, _TRIALS_EVERY_S)
+    return await handler(term, request)
 
 
 @_listing_refusals
@@ -107,6 +120,8 @@ async def put_rerun(term: Term, request: web.Request) -> web.Response:
         raise invalid("A re-run has no dry run.")
     asked = await read_json(request, Rerun)
     asked.require_one_sweep()
+    if handshake_of(term.stores.session).version < CORRECTIONS:
+        asked = asked.as_in_0_10()
     source, new = await scan_of(term, request), False
     keeps_lender = asked.flats_from is None
     centered = source if source.origin and keeps_center(source, asked) else None

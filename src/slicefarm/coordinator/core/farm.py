@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.admitting.accepting import Accepting
 from slicefarm.coordinator.core.admitting.admission import Admission
 from slicefarm.coordinator.core.admitting.rescuing import Rescuing
+from slicefarm.coordinator.core.admitting.trials import Trials
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.catalog_view import CatalogView, Entry
 from slicefarm.coordinator.core.containment import containing
@@ -128,6 +129,7 @@ class Farm:
             notes,
             self.changed,
         )
+        self._trials = Trials(catalog, fleet, leasing, self._term)
         self.accepting = Accepting(
             catalog,
             fleet,
@@ -140,6 +142,7 @@ class Farm:
             notes,
             self.counters,
             clock,
+            self._trials,
         )
         self.frames = Frames(
             self.segments, self.volumes, catalog, fleet, leasing, self.lifecycle, audits, self.clocks, clock
@@ -185,6 +188,7 @@ class Farm:
         self.planner.time_passed()
         self.slowness.time_passed(elapsed_s, self.roll_call)
         self.probes.time_passed()
+        self._trials.time_passed()
         self.tails.time_passed()
         self.previewing.time_passed(elapsed_s)
         for scan in self.catalog.active():
@@ -340,8 +344,9 @@ class Farm:
         orders = orders_for(worker, self._catalog.leasable, self._catalog.open, self.fleet, self._term, self.containing)
         homes = {(scan_id := outer_id(news.scan_id)): self.fleet.homes.get(scan_id, []) for news in orders.scans}
         members = self.fleet.members.news_for(worker.report.members)
-        gone = self.kept.gone(worker)
-        return replace(orders, stores_down=self._stores_to_avoid(), homes=homes, members=members, gone=gone)
+        gone, trials = self.kept.gone(worker), self._trials.orders
+        avoided = self._stores_to_avoid()
+        return replace(orders, stores_down=avoided, homes=homes, members=members, gone=gone, trials=trials)
 
     def _stores_to_avoid(self) -> list[str]:
         """A slice on a store that this leader's file lacks could not be published."""

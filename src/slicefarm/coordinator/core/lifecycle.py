@@ -254,8 +254,10 @@ class Lifecycle:
 
     def _adopt_new_engine(self, scan: Queued) -> None:
         """A scan keeps an engine that this release runs. One from before sectors takes the new one while it can."""
-        own, engine, is_lacking = scan.header.engine, self._staffing.engine, self._staffing.lacks_workers(scan)
+        own, is_lacking = scan.header.engine, self._staffing.lacks_workers(scan)
         if scan.header.ended or not (is_lacking or predates_sectors(own)):
+            return
+        if (engine := self._staffing.engine_for(scan.declared)) == own:  # It waits for a worker with its steps.
             return
         if not scan.final_slices:
             self._catalog.change_header(scan, engine=engine, software=SOFTWARE)

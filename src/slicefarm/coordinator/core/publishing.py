@@ -136,6 +136,11 @@ class Publishing:
     def _slices_differed(self, scan: Scan, second: Result) -> None:
         """Either may be wrong, so neither worker is trusted. But the first stays if no other could do the work."""
         self._counters["mismatched_results"] += 1
+        if names := ", ".join(step.name for step in scan.settings.own_steps):  # They are likelier than a bad machine.
+            text = f"Slice {second.row} came out in two versions, so one of the steps {names} is not deterministic."
+            self._notes.add("wrong_result", f"In {scan.name!r}: {text}", logging.ERROR, scan=scan.name)
+            scan.failures.verdict = scan.failures.verdict or (None if scan.header.ended else text)
+            return
         first = self._fleet.workers.get(scan.publishers.get(second.row, ""))
         maker = repr(first.report.name) if first else "an earlier worker"
         cause = f"two versions of slice {second.row} of {scan.name!r}. The published one is from {maker}"

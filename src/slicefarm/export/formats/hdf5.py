@@ -122,5 +122,6 @@ def write_metadata(file: h5py.File, metadata: Metadata) -> None:
         "darks": settings.darks,
         "software": metadata.recipe.software,
         **given(settings),
+        "steps": "\n".join(map(str, settings.own_steps)) or (),
     }
     group.update({name: value for name, value in values.items() if value != ()})

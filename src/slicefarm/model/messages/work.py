@@ -47,6 +47,8 @@ class Failure(msgspec.Struct, frozen=True):
     is_own_fault: bool = False
     """The worker's disk has failed it, so it only gives the task back."""
     killed_for_memory: bool = False
+    is_final: bool = False
+    """One of the scan's steps has failed, as it would on any worker."""
 
 
 class Result(msgspec.Struct, frozen=True):

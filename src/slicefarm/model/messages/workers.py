@@ -12,6 +12,7 @@ from slicefarm.model.recipe import SOFTWARE, Origin
 from slicefarm.model.records import Record
 from slicefarm.model.scan import FrameKind, ScanSettings, slot
 from slicefarm.model.speed import Speed
+from slicefarm.model.steps import Step, Trial
 from slicefarm.model.versions import KNOWN
 
 WINDOW_S = 0.35
@@ -56,6 +57,8 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     engine: str
     """The fingerprint of the one that the release before it runs too."""
     other_engines: tuple[str, ...] = ()
+    tried: dict[str, tuple[Step, ...] | str] = {}
+    """By a trial's id: its steps as they are installed here, or why they cannot be used."""
     release: str = SOFTWARE
     newest_version: int = KNOWN.newest
     behind_link: bool = True
@@ -201,3 +204,4 @@ class WorkerOrders(msgspec.Struct, frozen=True):
     """Unless the worker knows them."""
     gone: list[str] | None = None
     """Those of its `kept` scans that are deleted. A leader of 0.10.0 cannot tell."""
+    trials: list[Trial] = []

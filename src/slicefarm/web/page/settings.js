@@ -4,9 +4,11 @@ import { fromTemplate, setText } from "./dom.js";
 import { runs, sentence } from "./numbers.js";
 
 const MOST_IN_A_LIST = 100_000;
+const MOST_TOLD = 200;
 const SETTINGS = (await (await fetch("page/settings.json")).json()).filter(({ name }) => name !== "center");
 
-const shown = (value) => (Array.isArray(value) ? runs(value, Infinity) : String(value ?? ""));
+const asJson = (value) => (value ? JSON.stringify(value, (key, item) => (key === "installed" ? undefined : item)) : "");
+const shown = (value, type) => (type === "json" ? asJson(value) : Array.isArray(value) ? runs(value, Infinity) : String(value ?? ""));
 
 /** A recipe's settings as a re-run takes them: with frames by their numbers in the original, and no skip that nobody chose. */
 export function asChosen({ settings, origin }) {
@@ -28,8 +30,9 @@ export function asChosen({ settings, origin }) {
 
 /** The terms and values of the settings that are not as usual. */
 export function unusual(values, swept) {
-  return SETTINGS.filter(({ name, usual }) => name !== swept && shown(values[name] ?? usual) !== shown(usual)).map(({ name }) => {
+  return SETTINGS.filter(({ name, type, usual }) => name !== swept && shown(values[name] ?? usual, type) !== shown(usual)).map(({ name, type }) => {
     const value = values[name];
+    if (type === "json") return [sentence(name), asJson(value).length > MOST_TOLD ? "given" : asJson(value)];
     return [sentence(name), Array.isArray(value) ? runs(value) : ({ true: "yes", false: "no" }[value] ?? shown(value))];
   });
 }
@@ -59,14 +62,24 @@ function addField(holder, { name, type, choices, within, help }, value) {
     Object.assign(field, { step: type === "number" ? "any" : 1, required: value != null }, within && { min: within[0], max: within[1] });
   }
   if (type === "array") field.placeholder = "such as 3, 7-9";
+  if (type === "json") field.placeholder = "in JSON";
   root.classList.toggle("check", type === "boolean");
-  field[type === "boolean" ? "checked" : "value"] = type === "boolean" ? value : shown(value);
+  field[type === "boolean" ? "checked" : "value"] = type === "boolean" ? value : shown(value, type);
   return () => {
-    if ((type === "boolean" ? shown(field.checked) : field.value) === shown(value)) return {};
+    if ((type === "boolean" ? shown(field.checked) : field.value) === shown(value, type)) return {};
+    if (type === "json") return { [name]: parseJson(sentence(name), field.value) };
     if (field.type === "number" && !field.value) return {};
     if (type === "array") return { [name]: parseRuns(sentence(name), field.value) };
     return { [name]: type === "boolean" ? field.checked : ["number", "integer"].includes(type) ? Number(field.value) : field.value };
   };
+}
+
+function parseJson(what, text) {
+  try {
+    return JSON.parse(text.trim() || "[]");
+  } catch {
+    throw new RangeError(`${what} takes JSON, as the recipe has it, or nothing.`);
+  }
 }
 
 function parseRuns(what, text) {

@@ -72,7 +72,8 @@ export class SlicePanel extends EventTarget {
 
   /** In a sweep, the setting and its value for the slice that is chosen, such as {center: 12}. */
   get swept() {
-    return this.#sweep ? { [this.#sweep.name]: this.#sweep.values[this.row] } : {};
+    // A number within a setting is typed into that setting's field.
+    return this.#sweep && !this.#sweep.name.includes(".") ? { [this.#sweep.name]: this.#sweep.values[this.row] } : {};
   }
 
   turnTo(row) {

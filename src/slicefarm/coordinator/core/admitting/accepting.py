@@ -10,6 +10,7 @@ from slicefarm.coordinator.core.admitting.admission import Admission
 from slicefarm.coordinator.core.admitting.queueing import Place, take_order, take_place
 from slicefarm.coordinator.core.admitting.rescuing import record_overruns
 from slicefarm.coordinator.core.admitting.reservations import reserved_in
+from slicefarm.coordinator.core.admitting.trials import Trials
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.health.logbook import Logbook
@@ -21,12 +22,13 @@ from slicefarm.coordinator.core.reruns import plan_rerun
 from slicefarm.coordinator.core.series.series import Series, new_scan
 from slicefarm.coordinator.core.tails import Tails
 from slicefarm.coordinator.core.upkeep.losses import Losses
-from slicefarm.model.engines import AsIn09, as_accepted, for_engine
-from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.engines import AsIn09, as_accepted, for_engine, is_earlier
+from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.records import Header
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.segments import volumes_a_segment
+from slicefarm.model.versions import CORRECTIONS
 
 _SHORT_QUEUE = 32
 """A longer one takes long to schedule, so new re-runs wait for the next tick."""
@@ -45,6 +47,7 @@ class Accepting:
     _notes: Notes
     _counters: Counter[str]
     _unix_s: Callable[[], float]
+    _trials: Trials
     _resumed: set[Queued] = field(default_factory=set)
     """Those that `_give_places` has seen."""
 
@@ -52,12 +55,14 @@ class Accepting:
         self, name: str, settings: ScanSettings, new_id: str, unix_s: float = 0, binds: bool = False
     ) -> None:
         """For a name that is not taken."""
-        header = Header(new_id, "active", 0, self._staffing.engine, accepted_at=unix_s, binds=binds)
+        settings = self._with_steps(settings)
+        header = Header(new_id, "active", 0, self._staffing.engine_for(settings), accepted_at=unix_s, binds=binds)
         self._accept(new_scan(name, header, as_accepted(header.engine, settings)))
 
     def dry_run_requested(self, name: str, settings: ScanSettings) -> float | None:
         """Returns the tail that the scan could expect, or raises its refusal. Nobody waits or is moved for it."""
-        header = Header("", "active", 0, self._staffing.engine, accepted_at=self._unix_s())
+        settings = self._with_steps(settings)
+        header = Header("", "active", 0, self._staffing.engine_for(settings), accepted_at=self._unix_s())
         scan = new_scan(name, header, as_accepted(header.engine, settings))
         return self._admission.expected_tail_s(scan, self._admit(scan, dry_run=True))
 
@@ -77,13 +82,14 @@ class Accepting:
             self._losses.require_references(lender.name)
         lost = self._losses.lost_to_rerun(source.name, asked.incomplete, has_lender=bool(lender))
         settings, origin = plan_rerun(source, asked, lost, lender, centered)
+        settings = self._with_steps(settings)
         if asked.volumes is None and earlier_volumes:
             origin = replace(origin, volumes_before_sweep=earlier_volumes)
         header = Header(
             new_id,
             "active",
             0,
-            self._staffing.engine,
+            self._staffing.engine_for(settings),
             accepted_at=unix_s,
             rerun_of=source.name,
             flats_from=origin.lender,
@@ -116,6 +122,12 @@ class Accepting:
         if moved := take_order(queue, self._admission.reordered(queue), self._catalog):
             text = f"Scan {moved[0].name!r} moves up, since a detector has stalled or outruns its rate."
             self._notes.add("scan_overtaken", text, scan=moved[0].name)
+
+    def _with_steps(self, settings: ScanSettings) -> ScanSettings:
+        if settings.corrections and is_earlier(self._staffing.engine):
+            advice = "Upgrade every node, and run `slicefarm finalize`."
+            raise invalid(f"{' and '.join(settings.corrections)} needs cluster version {CORRECTIONS}. {advice}")
+        return self._trials.with_tried_steps(settings)
 
     def _give_places(self) -> None:
         """Stalled scans resume unasked. Those beyond the limits on running scans get the next places that come free."""

@@ -144,7 +144,7 @@ class Admission:
         self, scan: Queued, queue: list[Queued], reserved: Reserved, stored_bytes: Mapping[str, float], unix_s: float
     ) -> Place:
         if not (workers := self._workers(scan)):
-            raise _refusal("compute", "No worker is running, or all are being drained.", (1, 0, "workers"))
+            raise no_workers()
         if (running := len(_rivals(scan, queue))) >= MAX_ACTIVE_SCANS:
             raise _refusal("scans", f"{running} scans are running already.", (running + 1, MAX_ACTIVE_SCANS, "scans"))
         spare_bytes = self._check_room(scan, reserved, sum(stored_bytes.values()))
@@ -327,6 +327,10 @@ class Admission:
 def _rivals(scan: Queued, queue: list[Queued]) -> list[Queued]:
     """Those that count towards the limits on the number of scans. Re-runs cannot keep a live scan out."""
     return [other for other in queue if (scan.origin or not other.origin) and not other.header.awaits_place]
+
+
+def no_workers() -> Problem:
+    return _refusal("compute", "No worker is running, or all are being drained.", (1, 0, "workers"))
 
 
 def _refusal(

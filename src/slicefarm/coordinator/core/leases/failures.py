@@ -57,6 +57,9 @@ class Failures:
         is_excused = failure.killed_for_memory and now_s - max(kills_s, default=-math.inf) < _ONE_SHORTAGE_S
         rows = set[int]() if is_excused else unpublished & set(failure.task.rows)
         self._tries[failure] = _Try(worker, rows, now_s, failure)
+        if failure.is_final and rows:
+            self.verdict = f"{failure.error} Its frames are kept, so re-run it with other steps."
+            return True
         for row in sorted(rows):
             names = [each.worker for each in self._tries.values() if each.failure and row in each.rows]
             is_enough = max(len(set(names)), len(kills_s) + failure.killed_for_memory) >= _TRIES

@@ -9,7 +9,9 @@ from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.model.scan import ScanSettings
 from slicefarm.model.segments import outer_id
+from slicefarm.model.steps import engine_with
 
 GRACE_S = 0.8
 """After a takeover, nodes get this long to report what they hold before anything is admitted."""
@@ -23,6 +25,9 @@ class Staffing:
     engine: str
     """The one that new scans get. It follows the cluster version, so every sound worker runs it."""
     _cleared: set[str] = field(default_factory=set)
+
+    def engine_for(self, settings: ScanSettings) -> str:
+        return engine_with(self.engine, settings.own_steps)
 
     def may_have_ended(self, scan: Queued) -> bool:
         """It is from before a restore of the ledger, and gets no leases until it is cleared."""
@@ -76,6 +81,8 @@ class Staffing:
         workers, draining = self._fleet.healthy_workers(), self._fleet.draining
         if not (able := [worker for worker in workers if worker.report.runs(scan.header.engine)]):
             other = f"No worker runs this scan's engine, {scan.header.engine}. Start one, or re-run the scan."
+            if steps := ", ".join(" ".join(step.code) for step in scan.declared.own_steps):
+                other = f"No worker has shown this scan's bytes for the steps {steps}. Start one, or re-run the scan."
             return other if workers else "Waiting for workers: none is running."
         if all(w.report.name in draining and all(task.scan_id != scan.id for task in w.leases) for w in able):
             return "Waiting for workers: all are drained."

@@ -121,7 +121,7 @@ class Restoring:
         if predates_sectors(engine):
             engine, stand_in.blanks = PREVIOUS, set()
         elif self._staffing.lacks_workers(scan):
-            engine = self._staffing.engine
+            engine = self._staffing.engine_for(settings)
         stand_in.header = replace(scan.header, phase="active", order=sys.maxsize, engine=engine)
         stand_in.unpublished, stand_in.awaited = rows, dict.fromkeys(rows, math.inf)
         stand_in.failures, stand_in.declared = Failures(), settings

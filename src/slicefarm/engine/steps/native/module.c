@@ -1,0 +1,69 @@
+/* The loops of the steps that numpy would make slow, or different on each CPU. All arrays are contiguous. */
+#include <Python.h>
+#include <math.h>
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+#include <string.h>
+
+/* Nothing is fused or reordered, so each clone gives the same bytes. */
+#if defined(__x86_64__) && defined(__GLIBC__) && !defined(__clang__)
+#define HOT __attribute__((target_clones("avx2", "default"), optimize("no-trapping-math"))) static
+#else
+#define HOT static
+#endif
+
+#include "sorting.h"
+#include "transmit.h"
+
+static PyObject *released(Py_buffer *one, Py_buffer *other, bool fits) {
+    PyBuffer_Release(one), PyBuffer_Release(other);
+    return fits ? Py_NewRef(Py_None) : PyErr_Format(PyExc_ValueError, "The arrays do not fit each other");
+}
+
+#define WITHOUT_LOCK(fits, work) \
+    if (fits) { Py_BEGIN_ALLOW_THREADS work; Py_END_ALLOW_THREADS }
+
+static PyObject *py_transmit(PyObject *self, PyObject *arguments) {
+    Py_buffer lines, out;
+    if (!PyArg_ParseTuple(arguments, "y*w*", &lines, &out)) return NULL;
+    const bool fits = lines.len == out.len;
+    WITHOUT_LOCK(fits, transmit(lines.buf, out.len / sizeof(float), out.buf))
+    return released(&lines, &out, fits);
+}
+
+static PyObject *py_rank_keys(PyObject *self, PyObject *arguments) {
+    Py_buffer sinogram, keys;
+    int columns, first;
+    if (!PyArg_ParseTuple(arguments, "y*iiw*", &sinogram, &columns, &first, &keys)) return NULL;
+    const ptrdiff_t ranks = columns > 0 ? sinogram.len / 4 / columns : 0, count = ranks ? keys.len / 8 / ranks : 0;
+    const bool fits = first >= 0 && first + count <= columns;
+    WITHOUT_LOCK(fits, rank_keys((uint32_t *)sinogram.buf + first, ranks, columns, count, keys.buf))
+    return released(&sinogram, &keys, fits);
+}
+
+static PyObject *py_put_medians(PyObject *self, PyObject *arguments) {
+    Py_buffer keys, network, out;
+    Medians it;
+    if (!PyArg_ParseTuple(arguments, "y*iy*iiiiw*", &keys, &it.first, &network, &it.reach, &it.start, &it.stop,
+                          &it.columns, &out))
+        return NULL;
+    it.keys = keys.buf, it.network = network.buf, it.pairs = network.len / 2, it.out = out.buf;
+    it.ranks = it.columns > 0 ? out.len / 4 / it.columns : 0;
+    it.count = it.ranks ? keys.len / 8 / it.ranks : 0;
+    const bool fits = 0 <= it.reach && it.reach <= MOST_REACH && 0 <= it.first && it.first <= it.start &&
+                      it.stop <= it.first + it.count && it.first + it.count <= it.columns;
+    WITHOUT_LOCK(fits, put_medians(it))
+    PyBuffer_Release(&network);
+    return released(&keys, &out, fits);
+}
+
+static PyMethodDef methods[] = {
+    {"transmit", py_transmit, METH_VARARGS},
+    {"rank_keys", py_rank_keys, METH_VARARGS},
+    {"put_medians", py_put_medians, METH_VARARGS},
+    {0},
+};
+static PyModuleDef module = {PyModuleDef_HEAD_INIT, "_native", .m_methods = methods};
+
+PyMODINIT_FUNC PyInit__native(void) { return PyModuleDef_Init(&module); }

@@ -1,0 +1,120 @@
+"""The stages through which a band's line integrals go, in their order. All take and give (projection, row, column)."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from slicefarm.engine.bad_projections import FEWEST_ANGLES, verdicts_on
+from slicefarm.engine.flat_field import FlatField
+from slicefarm.engine.opening import longest_run
+from slicefarm.engine.paganin import Retrieval
+from slicefarm.engine.rings import Stripes
+from slicefarm.engine.steps.detector import line_integrals, transmissions
+from slicefarm.engine.steps.hosts import Hosts
+from slicefarm.engine.steps.own import hardened, sorted_median
+from slicefarm.engine.steps.trial import NOT_DETERMINISTIC
+from slicefarm.engine.threads import Threads
+from slicefarm.engine.verdicts import GOOD
+from slicefarm.model.phase import decay_pixels, phase_margin
+from slicefarm.model.scan import ScanSettings
+from slicefarm.model.steps import BLOCK_ROWS, Step, failed, rows_for, widened
+
+_FRAMES_AT_ONCE = 32
+
+
+class OnProjections(NamedTuple):
+    run: Callable[[int, np.ndarray], np.ndarray]
+    """Takes any of the projections, with the number of the first. It may give fewer rows."""
+
+
+class OnSinograms(NamedTuple):
+    run: Callable[[np.ndarray], object]
+    """Takes all the projections, and changes them in place."""
+
+
+Stage = OnProjections | OnSinograms
+
+
+def rows_read(settings: ScanSettings, rows: range) -> range:
+    """The lines that the stages need, to give these."""
+    margin = phase_margin(decay_pixels(settings) / settings.bin)
+    return widened(rows_for(settings.own_steps, rows, settings.slices), margin, settings.slices)
+
+
+def stages_for(
+    settings: ScanSettings, rows: range, field: FlatField, threads: Threads, rings: Callable[[np.ndarray], object]
+) -> list[Stage]:
+    """Stripes go first, while they are still sharp and on the detector's columns."""
+    steps = [step for step in settings.own_steps if step.found.stage != "slice"]
+    needed = [rows_for(steps[done:], rows, settings.slices) for done in range(len(steps) + 1)]
+    stages = list[Stage]()
+    if settings.ring_method == "sorting":
+        reach = round(2 * (settings.ring_strength or 1))
+        stages.append(OnSinograms(partial(_each_row, lambda _, sinogram: sorted_median(sinogram, reach), threads)))
+    elif settings.removes_rings_first:
+        stages.append(OnSinograms(rings))
+    if decay := decay_pixels(settings) / settings.bin:
+        stages.append(_retrieving(decay, field, within(needed[0], rows_read(settings, rows)), threads))
+    if coefficients := settings.beam_hardening:
+        stages.append(OnProjections(lambda _, lines: hardened(lines, coefficients)))
+    for step, given, wanted in zip(steps, needed, needed[1:], strict=False):
+        if step.found.stage == "projection":
+            stages.append(OnProjections(partial(_in_blocks, threads.hosts, step, given, wanted)))
+        else:
+            stages.append(OnSinograms(partial(_each_row, partial(called_once, threads.hosts, step), threads)))
+    return stages
+
+
+def within(rows: range, band: range) -> slice:
+    return slice(rows.start - band.start, rows.stop - band.start)
+
+
+def called_once(hosts: Hosts, step: Step, number: int, data: np.ndarray) -> np.ndarray:
+    return np.asarray(_called(hosts, step, data[None], is_checked=not number)[0])
+
+
+def _called(hosts: Hosts, step: Step, stack: np.ndarray, is_checked: bool) -> np.ndarray:
+    """Each sum repeats one call, since a step may be deterministic on the sample and not on real data."""
+    results = hosts.call(step, stack)
+    if is_checked and hosts.call(step, stack[:1]).tobytes() != results[0].tobytes():
+        raise failed(step, NOT_DETERMINISTIC)
+    return results
+
+
+def _in_blocks(hosts: Hosts, step: Step, given: range, wanted: range, first: int, lines: np.ndarray) -> np.ndarray:
+    results = np.empty((len(lines), len(wanted), lines.shape[2]), np.float32)
+    for start in range(wanted.start - wanted.start % BLOCK_ROWS, wanted.stop, BLOCK_ROWS):
+        block = widened(range(start, start + BLOCK_ROWS), step.found.margin_rows, given.stop)
+        result = _called(hosts, step, lines[:, within(block, given)], is_checked=not first and start <= wanted.start)
+        own = range(max(start, wanted.start), min(start + BLOCK_ROWS, wanted.stop))
+        results[:, within(own, wanted)] = result[:, within(own, block)]
+    return results
+
+
+def _each_row(step: Callable[[int, np.ndarray], np.ndarray], threads: Threads, lines: np.ndarray) -> None:
+    threads.map(lambda row: np.copyto(lines[:, row], step(row, lines[:, row])), range(lines.shape[1]))
+
+
+def _retrieving(decay: float, field: FlatField, own: slice, threads: Threads) -> OnProjections:
+    """The filter tells by the gains which rows are lit, so it is given counts again."""
+    retrieval = Retrieval(decay, FlatField.of_gain(field.gain), own, Threads(1, threads.instruction_set))
+    return OnProjections(lambda _, lines: line_integrals(retrieval.filtered(transmissions(lines) / field.gain)[0]))
+
+
+def remove_rings(
+    settings: ScanSettings, readings: np.ndarray, centers: np.ndarray, threads: Threads, lines: np.ndarray
+) -> None:
+    """As a sum would, which cannot once other stages have blurred or moved them. The settings are the lines' own."""
+    good = np.ones(readings.shape, bool)
+    if settings.angles >= FEWEST_ANGLES and not settings.keep_bad_frames:
+        good = verdicts_on(readings, longest_run(settings)) == GOOD
+    stripes, field = Stripes(settings, lines.shape[1]), FlatField.of_gain(np.ones_like(lines[0]))
+    watched = stripes.wanted
+    for first in range(0, watched, _FRAMES_AT_ONCE):
+        stripes.watch(transmissions(lines[:watched][first:][:_FRAMES_AT_ONCE]), field, good, None)
+    factors = stripes.factors(centers, threads)
+    for first, some in stripes.by_projection(factors) if len(factors) > 1 else ():
+        lines[first : first + len(some)] += line_integrals(some)
+    lines[watched if len(factors) > 1 else 0 :] += line_integrals(stripes.to_come(factors)[None])

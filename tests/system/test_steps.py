@@ -1,0 +1,150 @@
+"""A beamline's own steps on a cluster."""
+
+import json
+import os
+import re
+import shlex
+import sys
+import tomllib
+from pathlib import Path
+
+import h5py
+import numpy as np
+import psutil
+import pytest
+
+from slicefarm import Client
+from slicefarm.sources.dxchange import write_dxchange
+from tests.engine.steps import examples
+from tests.engine.steps.scans import SMALL, Held, error
+from tests.system.commands import refusal, slicefarm, succeeds
+from tests.system.farm import problem_code, scan_path
+from tests.system.scans import Scan, random_scan
+from tests.system.test_reruns import as_if_sent, rerun
+from tests.waiting import eventually
+
+HOW_TO = dict(re.findall(r"```(\w+)\n(.*?)```", (Path(__file__).parents[2] / "docs/steps.md").read_text(), re.S))
+
+
+@pytest.fixture
+def installed(tmp_path, monkeypatch):
+    """The example steps, here and in every process that is started."""
+    folder = examples.install(tmp_path / "steps")
+    monkeypatch.setattr(sys, "path", [*sys.path, str(folder)])
+    monkeypatch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep if os.environ.get("PYTHONPATH") else None)
+    return folder
+
+
+def recipe(farm, scan):
+    return farm.get(f"{scan_path(scan.name)}/recipe").json()
+
+
+def test_the_manual_s_step_is_installed_and_runs(installed, start_farm, tmp_path, monkeypatch):
+    farm, project = start_farm(workers=2), tomllib.loads(HOW_TO["toml"])["project"]
+    write_dxchange(Held(SMALL.but(flicker=0.05, size=0.4)), tmp_path / "scan.h5")
+    monkeypatch.setenv("SLICEFARM_CLUSTER", str(farm.file))
+    monkeypatch.chdir(tmp_path)
+    commands = [shlex.split(line)[1:] for line in HOW_TO["sh"].splitlines()]
+    assert not [text for text in (refusal(*it) for it in commands[:2]) if "'level' is not installed" not in text]
+
+    assert len((HOW_TO["python"] + HOW_TO["toml"]).splitlines()) <= 20
+    (installed / "air.py").write_text(HOW_TO["python"])
+    (info := installed / f"{project['name']}-{project['version']}.dist-info").mkdir()  # As pip does.
+    (info / "METADATA").write_text(f"Name: {project['name']}\nVersion: {project['version']}\n")
+    ((group, entries),) = project["entry-points"].items()
+    (info / "entry_points.txt").write_text("\n".join([f"[{group}]", *map(" = ".join, entries.items())]))
+    for command in commands:
+        succeeds(*command)
+    succeeds("export", "g01/rock", "rock.h5")
+    with Client.from_file(farm.file) as client, h5py.File("rock.h5") as file:
+        assert client.volume("g01/rock").tobytes() == np.load("scan.npy").tobytes()
+        assert error(client.volume("g01/plain"), np.load("scan.npy")) > 0.01
+        assert client.recipe("g01/rock").engine == json.loads(Path("scan.recipe.json").read_text())["engine"]
+        assert b"level:columns=8" in file.visititems(lambda name, it: it[()] if name.endswith("/steps") else None)
+    assert len(list(tmp_path.glob("rock-steps.level.columns-*/*.png"))) == 3
+    assert "level:columns=8, at version 1" in slicefarm("status", "g01/rock").stdout
+
+
+def test_steps_of_every_stage_outlive_a_worker_and_the_leader(installed, start_farm):
+    farm = start_farm(workers=3, coordinators=2)
+    steps = ["shade", {"name": "roll", "values": {"by": 2}}, "blur_rows", "scale_slice:factor=2"]
+    scans = [random_scan(rows=44, steps=some, beam_hardening=[1, 0.1]) for some in (steps, steps[:1])]
+    for scan in scans:
+        farm.open(scan)
+        farm.send(scan, scan.slots[:-2])
+    farm.kill(eventually(lambda: next((it["name"] for it in farm.cluster()["workers"] if it["leased_rows"]), None)))
+    farm.take_over()
+    for scan in scans:
+        assert farm.declare(scan).status_code == 200
+        farm.send(scan, scan.slots[-2:])
+        farm.check(scan)
+    assert [step["installed"]["version"] for step in recipe(farm, scans[0])["settings"]["steps"]] == ["1.0"] * 4
+    rerun(farm, scans[0], "sorted", steps=["blur_rows"], ring_method="sorting")
+    farm.check(as_if_sent(scans[0], "sorted", steps=["blur_rows"], ring_method="sorting"))
+
+
+def test_a_faulty_step_fails_only_its_own_scan_and_keeps_the_frames(installed, start_farm):
+    farm = start_farm(workers=2)
+    reasons = {"raises": "no mask", "crashes": "crashed", "nan": "NaN", "shape": "shape", "random": "not deterministic"}
+    reasons["hangs"] = "hung"
+    for how, reason in reasons.items():
+        farm.open(scan := random_scan(steps=[f'faulty_projection:how="{how}"']))
+        farm.send(scan, scan.slots)
+        farm.wait(scan, "failed")
+        assert re.search(f"Step 'faulty_projection' .*{reason}", str(farm.status(scan)))
+    rerun(farm, scan, "plain", steps=[])
+    farm.check(as_if_sent(scan, "plain", steps=[]))
+    assert farm.total("healthy") == 2
+
+
+def test_a_step_that_hangs_holds_up_no_other_scan_and_ends_with_its_own(installed, start_farm, tmp_path):
+    farm, pid_file = start_farm(workers=1), tmp_path / "pid"
+    farm.open(hanging := random_scan(rows=1, steps=[f'stuck:pid_file="{pid_file}"']))
+    farm.send(hanging, hanging.slots)
+    pid = int(eventually(lambda: pid_file.exists() and pid_file.read_text()))
+    for scan in (random_scan(), random_scan(steps=["flip"])):
+        farm.run(scan)
+    assert psutil.pid_exists(pid) and farm.status(hanging)["state"] == "reconstructing"
+    assert farm.ask("POST", f"{scan_path(hanging.name)}/cancel").ok
+    eventually(lambda: not psutil.pid_exists(pid), patience_s=90)
+
+
+@pytest.mark.parametrize("other", [{"EXAMPLES_VERSION": "2"}, {"EXAMPLES_SKEW": "1e-3"}, {"PYTHONPATH": ""}], ids=str)
+def test_a_worker_with_other_steps_gets_none_of_the_rows(installed, start_farm, other):
+    farm = start_farm(workers=1)
+    farm.open(scan := random_scan(steps=["scale_projection"]))
+    farm.kill("worker-0")
+    farm.restart("worker-0", **other)
+    farm.run(random_scan())
+    farm.send(scan, scan.slots)
+    eventually(lambda: "for the steps scale_projection 1.0" in str(farm.status(scan)))
+    assert farm.status(scan)["final_slices"] == 0
+    farm.kill("worker-0")
+    farm.restart("worker-0")
+    farm.check(scan)
+
+
+def test_a_step_that_is_too_slow_for_the_deadline_is_refused(installed, farm_of_one):
+    def declared(seconds):
+        settings = random_scan(rows=16, angles=2000, steps=[f"slow:seconds={seconds}"]).settings
+        return farm_of_one.ask("PUT", f"{scan_path('tests/slow')}?dry_run=true", json=settings)
+
+    assert problem_code(declared(0.5), 429) == "overloaded"
+    assert farm_of_one.ask("PUT", "/v1/scans/tests/slow?dry_run=true", json=random_scan(steps=["shade"]).settings).ok
+
+
+@pytest.fixture
+def farm_of_one(installed, start_farm):
+    return start_farm(workers=1)
+
+
+def test_a_series_has_its_steps_in_every_volume(installed, farm_of_one):
+    whole = random_scan(angles=24, steps=["blur_rows", "flip"], ring_method="sorting")
+    series = {"angles_deg": [], "angle_start_deg": 0, "angle_step_deg": 15, "max_projections": 24, "window": 12}
+    farm_of_one.open(scan := Scan(whole.name, whole.settings | series, whole.frames))
+    farm_of_one.send(scan, scan.slots)
+    farm_of_one.wait(scan)
+    second = {"angles_deg": [180.0 + 15 * k for k in range(12)]}
+    alone = Scan("", whole.settings | second, whole.frames | {"projections": whole.frames["projections"][12:]})
+    with Client.from_file(farm_of_one.file) as client:
+        assert client.volume(f"{scan.name}/volumes/1").tobytes() == alone.reference.tobytes()

@@ -82,3 +82,15 @@ async def test_a_deleted_scans_bands_go(trouble):
         await client.delete("g/b")
         await asyncio.sleep(2)
         assert kept_scans() == [0]
+
+
+@pytest.mark.parametrize("takeover", [False, True])
+@simulated()
+async def test_a_reruns_rows_go_to_the_workers_that_have_them(takeover):
+    cluster = await started(Layout(workers=4, gups=0.0005, task_rows=4), link_mb_s=0.05)
+    async with cluster.client() as client:
+        scan = await scanned(client, rows=32)
+        if takeover:
+            cluster.kill((await client.cluster()).leader)
+            await asyncio.sleep(5)
+        assert await rerun(client, scan, "hann", filter="hann") == 0

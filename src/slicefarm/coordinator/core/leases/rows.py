@@ -1,8 +1,10 @@
 """The rows of one scan that need a worker, and which of them go first."""
 
+import copy
 import math
 from bisect import bisect_left
 from collections import Counter
+from collections.abc import Iterator
 
 from slicefarm.coordinator.core.fleet import Lease, Worker
 from slicefarm.coordinator.core.leases.pacing import FORGET_S, IN_VAIN_S
@@ -32,6 +34,17 @@ class WaitingRows:
 
     def __len__(self) -> int:
         return sum(map(len, self._runs))
+
+    def __iter__(self) -> Iterator[int]:
+        return (row for run in self._runs for row in self._within(run.start, run.stop))
+
+    def split_off(self, taken: range) -> "WaitingRows":
+        """Takes these rows, all of which are waiting."""
+        (own := copy.copy(self))._runs = [taken]
+        ends = ((run.start, min(run.stop, taken.start), max(run.start, taken.stop), run.stop) for run in self._runs)
+        parts = (self._within(*pair) for a, b, c, d in ends for pair in ((a, b), (c, d)))
+        self._runs = [range(rows[0], rows[-1] + 1) for rows in parts if rows]
+        return own
 
     def units(self, unit: int) -> int:
         return sum(math.ceil(len(run) / unit) for run in self._runs)

@@ -30,6 +30,7 @@ from slicefarm.coordinator.core.costs import (
     task_bytes,
 )
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
+from slicefarm.coordinator.core.leases.keepers import keeps, rows_for_keepers
 from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.leases.rows import WaitingRows
 from slicefarm.coordinator.core.queued import Containing
@@ -138,7 +139,8 @@ class _Deal:
         """These three are each worker's part of this scan."""
         self._yielding, self._sharers = set[Scan](), 1
         for load, lease in leases:
-            self._count(load, len(scan.unpublished.intersection(lease.rows)), lease.projections)
+            is_kept = keeps(scan, load.worker.report, lease.rows)
+            self._count(load, len(scan.unpublished.intersection(lease.rows)), lease.projections, is_kept)
 
     def add_to_loads(self) -> None:
         """Later scans count on this, even for the rows that nobody has been given yet."""
@@ -156,6 +158,9 @@ class _Deal:
         if not takers:
             return
         ahead_s = {load: load.ahead_of(scan, self._left_s + LOOKAHEAD_S) for load in takers}
+        yield from self._give_to_keepers(rows, ahead_s, fixed_rows)
+        if not rows:
+            return
         team, height = self._pick_team(len(rows), ahead_s)
         self._share = min(self._share, self._link / _on_link(team))
         unit, group, most = self._task_sizes(
@@ -176,10 +181,26 @@ class _Deal:
                 run = rows.take(min(wanted, fitting_rows(scan, room_bytes)))
                 units -= math.ceil(len(run) / unit)
                 self._count(load, len(run))
-                evicted = load.make_room(task_bytes(scan, len(run)), self._lenders(load))
-                yield Grant(load.worker, Task(scan.id, run.start, run.stop), run.start in rows.held_by_late, evicted)
+                yield self._grant(load, run, rows)
             if units:
                 self._count(load, units * unit)
+
+    def _give_to_keepers(
+        self, rows: WaitingRows, ahead_s: dict[Load, float], fixed_rows: int | None
+    ) -> Iterator[Grant]:
+        """The rows that a keeper cannot begin yet are left for it."""
+        scan, busy_s = self._scan, {load: time_s + self._own_s[load] for load, time_s in ahead_s.items()}
+        for load, run in rows_for_keepers(scan, rows, busy_s, self._link):
+            own, most = rows.split_off(run), self._task_sizes(len(run), Costs.of(scan, load.worker.report))[2]
+            while own and self._free_s(load, ahead_s[load]) > 0 and self._room_bytes(load) >= task_bytes(scan, 1):
+                some = own.take(min(fixed_rows or most, fitting_rows(scan, self._room_bytes(load))))
+                self._count(load, len(some), is_kept=True)
+                yield self._grant(load, some, rows)
+            self._count(load, len(own), is_kept=True)
+
+    def _grant(self, load: Load, run: range, rows: WaitingRows) -> Grant:
+        evicted = load.make_room(task_bytes(self._scan, len(run)), self._lenders(load))
+        return Grant(load.worker, Task(self._scan.id, run.start, run.stop), run.start in rows.held_by_late, evicted)
 
     def _awaits_room(self, load: Load, wanted_rows: int, room_bytes: float) -> bool:
         """Each task fetches its margins, so a low one now would cost more than a tall one once the memory is free."""
@@ -203,10 +224,10 @@ class _Deal:
     def _costs(self, load: Load) -> Costs:
         return Costs.of(self._scan, load.worker.report, self._share)
 
-    def _count(self, load: Load, rows: int, added: int = 0) -> None:
+    def _count(self, load: Load, rows: int, added: int = 0, is_kept: bool = False) -> None:
         self._own_rows[load] += rows
         if added < self._settings.angles:
-            angle_s = self._costs(load).summing_s(rows, 1)
+            angle_s = (Costs.of(self._scan, load.worker.report) if is_kept else self._costs(load)).summing_s(rows, 1)
             self._own_s[load] += angle_s * (self._settings.angles - added)
             self._ready_s[load] += angle_s * max(0, self._ready_angles - added)
 

@@ -17,9 +17,11 @@ def seat_bundles(job: Job[Any], jobs: Collection[Job[Any]], settings: WorkerSett
     """If there are rows for most cores. A cap on updates holds for all cores, so it keeps them in a team.
 
     Each core has a seat, which gets an even share of the rows of all jobs, in bundles that are as large as can be.
+    A re-run's first job gets all cores, since the link idles until its slices are made.
     """
     cores, unsummed = settings.cores or 1, [each for each in jobs if each.can_be_split and not each.summed]
-    steps = sum(_steps(each.task.rows) for each in unsummed)
+    opens = job.scan.origin and not any(each.seats for each in jobs) and _steps(job.task.rows) >= cores
+    steps = sum(_steps(each.task.rows) for each in ([job] if opens else unsummed))
     is_split = job.can_be_split and (cores == 1 or (2 * steps > cores and not settings.gups))
     job.seats, taken = {}, Counter[int]()
     for rows, seat in (pair for each in unsummed for pair in each.seats.items()):

@@ -13,6 +13,7 @@ from tests.engine import test_sectors
 from tests.engine.scans import half_turn, slices_of
 
 JITTER = np.arange(120) ** 2 * 7919 % 101 / 5e4
+TURN = tuple(k * 2.25 for k in range(160))
 RECIPES = [
     ({}, "4c4de2d4e8e4191f"),
     ({"bin": 2, "filter": "hann", "tolerance": 0}, "15e9c11e0fcf852a"),
@@ -54,14 +55,18 @@ def test_every_earlier_engine_has_the_fingerprint_of_its_release():
 
 
 @pytest.mark.parametrize(
-    ("changes", "digest"),
+    ("version", "changes", "digest"),
     [
-        ({}, "282cafa5eae0bb2c"),
-        ({"remove_rings": True, "closing_flats": 2}, "47932472473874d3"),
-        ({"angles_deg": tuple(k * 2.25 for k in range(160))}, "66e06e6c8368d3f3"),
+        (PREVIOUS, {}, "282cafa5eae0bb2c"),
+        (PREVIOUS, {"remove_rings": True, "closing_flats": 2}, "47932472473874d3"),
+        (PREVIOUS, {"angles_deg": TURN}, "66e06e6c8368d3f3"),
+        ("fourier-9", {"angles_deg": TURN, "center": 100.2}, "3ea342ecf644ddb5"),
+        ("fourier-9", {"angles_deg": TURN, "center_guess": 253}, "7a1c75764057312a"),
+        ("fourier-9", {"angles_deg": tuple(k * 111.246 for k in range(160))}, "2dae4b9b578b5909"),
+        ("fourier-9", {"center_guess": 200}, "282cafa5eae0bb2c"),
     ],
 )
-def test_the_path_of_narrow_scans_gives_a_wide_one_the_bytes_of_release_0_8(changes, digest):
+def test_a_wide_scan_of_an_earlier_engine_has_the_bytes_of_its_release(version, changes, digest):
     fields = {
         "rows": 2,
         "columns": 512,
@@ -76,7 +81,7 @@ def test_the_path_of_narrow_scans_gives_a_wide_one_the_bytes_of_release_0_8(chan
         return np.ascontiguousarray(frames[kind][list(indices), rows.start : rows.stop])
 
     with engine.Threads(1) as threads:
-        settings = for_engine(PREVIOUS, ScanSettings(**fields | changes))
+        settings = for_engine(version, ScanSettings(**fields | changes))
         slices = np.stack([*engine.reconstruct(settings, read_band, threads)])
     assert xxhash.xxh3_64_hexdigest(slices.tobytes()) == digest
 

@@ -17,9 +17,10 @@ from slicefarm.engine.rounding import allowed_change, noise_of
 from slicefarm.engine.sectors import codec
 from slicefarm.engine.sectors.sector_sum import SectorSum
 from slicefarm.engine.sweeps import Sums
+from slicefarm.model.engines import for_engine
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Sweep
-from slicefarm.model.sectors import in_sectors, late_flats, with_found_center
+from slicefarm.model.sectors import can_go_on, in_sectors, late_flats, with_found_center
 from tests.engine.bounds import assert_within_default_bound, late_error, trial
 from tests.engine.scans import reader
 
@@ -150,7 +151,6 @@ def faint_flat_among_the_projections(frames):
 HARD = {
     "no noise": ({"photons": 1e9}, {}, None),
     "a wall at the edge": ({"sample": "tube at the rim", "photons": 5e4}, {"center_guess": 272.5}, None),
-    "a far centre": ({}, {"center_guess": 200}, None),
     "a strong drift with phase retrieval": (
         {"drift": 0.2, "sample": "wide rock", "photons": 3e4},
         PHASE | {"paganin": 800},
@@ -263,8 +263,8 @@ def test_a_row_that_closes_alone_has_the_same_bytes_and_does_not_wait_for_its_bu
 
 EXACT = {
     "no rounding": ({}, {"tolerance": 0, "skip_projections": (0, 7, 8, 199)}),
-    "golden angles": ({"angles_deg": GOLDEN}, {"remove_zingers": True}),
-    "a half acquisition": ({"angles_deg": 2 * HALF, "off_middle": 200}, {}),
+    "golden angles": ({"angles_deg": GOLDEN}, {"remove_zingers": True, "tolerance": 2e-5}),
+    "a half acquisition": ({"angles_deg": 2 * HALF, "off_middle": 200}, {"tolerance": 2e-5}),
     "a full turn beside a slit": ({"angles_deg": 2 * HALF}, {}),
 }
 
@@ -359,7 +359,11 @@ def test_a_preview_about_a_stand_in_centre_is_that_of_the_exact_pass(count):
 
 def test_a_sweep_has_the_bytes_of_the_ordinary_slices():
     phantom = Phantom("pin", angles_deg=2 * HALF)
-    settings, frames, centers = phantom.settings(remove_rings=True), phantom.frames(), (256, 260.8, 270)
+    settings, frames, centers = (
+        phantom.settings(remove_rings=True),
+        phantom.frames(),
+        (256, 260.8, 270, 275.5, 250, 240),
+    )
     with Threads(1) as threads:
         sweep = list(reconstruct_sweep(settings, reader(frames), threads, Sweep(row=0, centers=centers)))
     for center, image in zip(centers, sweep, strict=True):
@@ -369,23 +373,31 @@ def test_a_sweep_has_the_bytes_of_the_ordinary_slices():
 def test_the_recipe_alone_decides_what_is_summed_in_sectors():
     settings, turn = Phantom(rows=2).settings, Phantom(angles_deg=2 * HALF).settings
     golden, few = Phantom(angles_deg=np.arange(500) * 111.246), Phantom(angles_deg=HALF[::2])
-    assert all(
-        map(
-            in_sectors,
-            [settings(), settings(center=None, **ORDINARY), turn(), turn(center=None), golden.settings(center=None)],
-        )
-    )
+    usual = [settings(), settings(center=None, **ORDINARY), turn(), turn(center=None), golden.settings(center=None)]
+    new = [turn(center=268, center_guess=260), turn(center=99), golden.settings(), settings(center_guess=200)]
+    assert all(map(in_sectors, usual + new))
+    assert [in_sectors(for_engine("fourier-9", each)) for each in usual + new] == [True] * 5 + [False] * 4
     others = [
         settings(tolerance=0),
         settings(bin=2),
         settings(ring_strength=3),
-        turn(center=268, center_guess=260),
-        turn(center=99),
+        turn(center=None, center_guess=99),
+        Phantom(angles_deg=1.9 * HALF).settings(center=99),
         settings(center=None, flats=1),
         settings(remove_rings=True, flats=0, flat_value=9),
         settings(flats=6, closing_flats=5),
     ]
-    assert not any(map(in_sectors, [*others, golden.settings(), few.settings(), settings(center_guess=200)]))
+    assert not any(map(in_sectors, [*others, few.settings()]))
+
+
+@pytest.mark.parametrize(("turns", "off_middle"), [(1, 30), (2, 12), (2, -190)])
+def test_a_centre_that_the_guess_cannot_reach_has_the_bytes_of_a_given_one(turns, off_middle):
+    phantom = Phantom("pin", angles_deg=turns * HALF, off_middle=off_middle)
+    given, frames = phantom.settings(**ORDINARY), phantom.frames()
+    begun = replace(given, center=None)
+    found = with_found_center(begun, phantom.center)
+    assert in_sectors(begun) and not can_go_on(begun, found)
+    assert summed(SectorSum, found, frames).close(0).chunks == summed(SectorSum, given, frames).close(0).chunks
 
 
 def test_a_found_centre_keeps_its_guess_and_a_given_one_drops_it():

@@ -17,8 +17,8 @@ from tests.system.test_series import begin, random_series, send, volume
 from tests.waiting import eventually
 
 
-def begun(farm, off_middle=5.3, withheld=CLOSING):
-    phantom = Phantom(rows=20, angles_deg=np.arange(400) * 0.45, off_middle=off_middle, photons=3000)
+def begun(farm, off_middle=5.3, withheld=CLOSING, step_deg=0.45):
+    phantom = Phantom(rows=20, angles_deg=np.arange(400) * step_deg, off_middle=off_middle, photons=3000)
     farm.open(scan := Searched(random_scan().name, msgspec.to_builtins(phantom.settings(**ORDINARY)), phantom.frames()))
     farm.send(scan, [slot for slot in scan.slots if slot not in withheld])
     sent = 1 - sum(kind == "projections" for kind, _ in withheld) / 400
@@ -63,7 +63,8 @@ def test_a_worker_and_its_forks_end_together_and_another_takes_their_rows(start_
 
 
 def test_another_worker_takes_the_rows_of_one_that_dies_while_they_await_the_exact_pass(start_farm):
-    scan = begun(farm := start_farm(workers=2, worker_cores=2, task_rows=4), off_middle=30)
+    """A turn with a gap needs that if its axis is off the middle."""
+    scan = begun(farm := start_farm(workers=2, worker_cores=2, task_rows=4), off_middle=30, step_deg=0.85)
     eventually(lambda: not summing(farm))
     farm.kill(max(farm.cluster()["workers"], key=lambda worker: worker["leased_rows"])["name"])
     farm.send(scan, CLOSING)

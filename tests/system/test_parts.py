@@ -118,5 +118,9 @@ def test_a_new_leader_hears_of_the_saved_parts(start):
 
 
 def test_rows_that_need_the_exact_pass_go_whole_without_their_parts(start):
-    scan = mostly_sent(farm := start(), off_middle=30)
+    scan = mostly_sent(farm := start(), spoilt_rows=range(5))
     assert not any(are_sectors(finish(farm, scan)))
+
+
+def test_rows_that_are_summed_again_about_another_centre_do_without_their_first_parts(start):
+    finish(farm := start(), mostly_sent(farm, off_middle=30))

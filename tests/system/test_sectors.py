@@ -43,9 +43,11 @@ class Searched(Scan):
             return np.stack(list(engine.reconstruct(settings, read, threads)))
 
 
-def scan_of(off_middle=5.3, step_deg=0.6, **recipe):
+def scan_of(off_middle=5.3, step_deg=0.6, spoilt_rows=(), **recipe):
+    """The closing flats of `spoilt_rows` show another bad pixel, so that those need the exact pass."""
     phantom = Phantom(rows=5, angles_deg=np.arange(300) * step_deg - 20, off_middle=off_middle, photons=3000)
-    return Searched(random_scan().name, msgspec.to_builtins(phantom.settings(**recipe)), phantom.frames())
+    (frames := phantom.frames())["flats"][5:, list(spoilt_rows), 200] *= 3
+    return Searched(random_scan().name, msgspec.to_builtins(phantom.settings(**recipe)), frames)
 
 
 def test_a_plain_scan_has_the_bytes_of_reconstruct_in_any_order(farm):
@@ -68,7 +70,7 @@ def test_an_ordinary_scan_is_summed_previewed_and_searched_before_its_closing_fl
     farm.check(Searched(f"{scan.name}-again", scan.settings, scan.frames))
 
 
-def test_a_centre_far_from_the_guess_takes_the_exact_pass(farm):
+def test_a_centre_far_from_the_guess_is_summed_again(farm):
     farm.run(scan := scan_of(off_middle=30, **ORDINARY))
     assert farm.get(f"{scan_path(scan.name)}/report").json()["center"] == pytest.approx(285.5, abs=1)
 
@@ -83,9 +85,7 @@ def test_a_full_turn_is_summed_before_its_centre_shows_whether_it_is_a_half_acqu
 
 
 def test_a_row_whose_closing_flats_show_another_bad_pixel_takes_the_exact_pass(farm):
-    scan = scan_of(**ORDINARY)
-    scan.frames["flats"][5:, 3, 200] *= 3
-    farm.run(scan)
+    farm.run(scan_of(spoilt_rows=[3], **ORDINARY))
 
 
 def short_of_memory(start_farm, scan):
@@ -153,7 +153,11 @@ def test_damaged_sums_that_a_preview_finds_are_made_again_at_once(start_farm, tm
     farm.check(scan)
 
 
-@pytest.mark.parametrize("recipe", [{}, ORDINARY | {"off_middle": 30}], ids=["plain", "exact-pass"])
+@pytest.mark.parametrize(
+    "recipe",
+    [{}, ORDINARY | {"off_middle": 30}, ORDINARY | {"spoilt_rows": range(5)}],
+    ids=["plain", "far-centre", "exact-pass"],
+)
 def test_sums_beyond_the_memory_are_added_before_the_last_frame(start_farm, recipe):
     farm = short_of_memory(start_farm, scan := scan_of(**recipe))
     farm.open(scan)

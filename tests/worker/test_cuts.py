@@ -10,8 +10,7 @@ from slicefarm.worker.conveyor import Conveyor
 from tests.coordinator.stage import Stage, kestrel, settings
 from tests.worker.test_conveyor import compute_all, fetch_all, pack
 
-SETTINGS = kestrel(center_guess=100)
-"""So far from its centre that it is not summed in sectors."""
+SETTINGS = kestrel(tolerance=2e-5)
 SHARE = Windows(early=WINDOW_S * 1e9 / 64)
 
 

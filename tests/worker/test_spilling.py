@@ -60,7 +60,8 @@ async def test_damage_to_any_file_is_noticed(tmp_path, harm):
 
 @pytest.mark.parametrize("has_a_slit", [False, True])
 async def test_the_exact_pass_of_sums_on_disk_takes_only_as_many_rows_at_a_time_as_fit(tmp_path, has_a_slit):
-    made = Acquisition(declared(rows=12, arc_deg=360, center=256 if has_a_slit else None), 256 if has_a_slit else 280)
+    turn = {"arc_deg": 360, "center": 256} if has_a_slit else {"arc_deg": 340, "center": None}
+    made = Acquisition(declared(rows=12, **turn), 256 if has_a_slit else 280)
     made.frames[:, :, : 150 * has_a_slit] = 100
     row_mb, most_rows = Footprint.of(declared(arc_deg=360)).row_bytes / 1e6, []
     with Workshop(made, 6, SimpleNamespace(folder=str(tmp_path)), memory_mb=3.5 * row_mb) as shop:

@@ -10,19 +10,21 @@ import math
 import numpy as np
 
 from slicefarm.engine.angles import between
+from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.plan import Plan
 
 HARMLESS = 0.005
 """In p, as an RMS. Less is not worth a second pass over the angles."""
+STEP_PIXELS = 1 << 18
 _UNIT = 1 << 16
 
 
 class Drift:
     """For some rows about one centre. Its arrays are (projection, row)."""
 
-    def __init__(self, plan: Plan, shares: np.ndarray, rows: int) -> None:
-        self._plan, self._overlap = plan, shares * (2 - shares)
-        self._levels = np.zeros((len(plan.weights), rows))
+    def __init__(self, shares: np.ndarray, angles: int, rows: int) -> None:
+        self._overlap = shares * (2 - shares)
+        self._levels = np.zeros((angles, rows))
 
     def watch(self, angles: slice, lines: np.ndarray) -> None:
         self._levels[angles] = self._level_of(lines)
@@ -35,16 +37,32 @@ class Drift:
     def _level_of(self, lines: np.ndarray) -> np.ndarray:
         return np.asarray(total(lines * self._overlap) / max(total(self._overlap), 1))
 
-    def excesses(self, good: np.ndarray) -> np.ndarray:
+    def excesses(self, plan: Plan, good: np.ndarray) -> np.ndarray:
         """Once all are watched: how far each projection's p is above the mean of its own and its opposite's."""
-        excesses, directions = np.zeros_like(self._levels), self._plan.directions_deg
+        excesses, directions = np.zeros_like(self._levels), plan.directions_deg
         for row in range(good.shape[1]):
             known = np.flatnonzero(good[:, row])
-            if len(paired := known[self._plan.unpaired[known] < 1]):
+            if len(paired := known[plan.unpaired[known] < 1]):
                 opposites = between(directions[known], directions[paired] + 180, 360).mix(self._levels[known, row])
                 own = (self._levels[paired, row] - opposites) / 2
                 excesses[paired, row] = own * (math.fsum(own * own) > HARMLESS * HARMLESS * len(own))
         return excesses
+
+
+class OverlapDrift(Drift):
+    """It corrects the frames itself, but only in the columns that both sides see."""
+
+    def __init__(self, shares: np.ndarray, angles: int, rows: int) -> None:
+        seen = np.flatnonzero((shares > 0) & (shares < 2))
+        self.columns = slice(seen[0], seen[-1] + 1) if len(seen) else slice(1)
+        super().__init__(shares[self.columns], angles, rows)
+
+    def watch_frames(self, first: int, frames: np.ndarray, field: FlatField) -> None:
+        dark, gain = (np.ascontiguousarray(table[:, self.columns]) for table in field[:2])
+        field, step = FlatField(dark, gain, field.ceiling), max(1, STEP_PIXELS // gain.size)
+        for start in range(0, len(frames), step):
+            lines = -field.logarithms(frames[start : start + step, :, self.columns])
+            self.watch(slice(first + start, first + start + len(lines)), lines)
 
 
 def total(lines: np.ndarray) -> np.ndarray:

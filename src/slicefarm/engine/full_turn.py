@@ -8,12 +8,14 @@ from slicefarm.engine.angles import SAME_DIRECTION_DEG, angle_weights, without_j
 from slicefarm.model.errors import Problem
 from slicefarm.model.phase import check_optics
 from slicefarm.model.scan import ScanSettings
-from slicefarm.model.sectors import CENTRED_WITHIN, OVERLAP_FROM_ARC_DEG
+from slicefarm.model.sectors import CENTRED_WITHIN, HARMLESS_GAP_DEG, OVERLAP_FROM_ARC_DEG
 from slicefarm.model.wedges import arc_deg
 
+View = tuple[float, range | None]
+"""A sum's centre, and its lit columns if opposite projections have different shares of them."""
 LEAST_MARGIN = 2
 """In columns, from the axis to the nearer edge. The two halves of a turn are blended over twice that."""
-HARMLESS_GAP_DEG, HARMLESS_GAP_STEPS = 5, 4
+HARMLESS_GAP_STEPS = 4
 
 
 def check_geometry(settings: ScanSettings) -> None:
@@ -80,11 +82,13 @@ def redundancy_weights(degrees: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     return (arcs / repeats)[direction] * (math.pi / math.fsum(arcs)), (2 * alone / arcs)[direction]
 
 
-def column_shares(columns: int, center: float, lit: range) -> np.ndarray:
+def column_shares(columns: int, center: float, lit: range | None) -> np.ndarray:
     """Factors with which a ray and its opposite always add up to 2.
 
     They fall smoothly to 0 at the end of `lit` that is nearer to the axis, and are 2 where the opposite ray is unlit.
     """
+    if not lit:
+        return np.ones(columns, np.float32)
     offset, margin = (lit[0] + lit[-1]) / 2 - center, max(min(center - lit[0], lit[-1] - center), 1)
     beyond = (np.arange(columns) - center) * np.sign(offset)
     rise = np.clip((np.abs(beyond) - margin) / min(margin, 2 * abs(offset)) + 1, 0, 1)

@@ -27,6 +27,12 @@ class Lines(NamedTuple):
     measured: np.ndarray = NONE
     """Readings to judge the lines by, in place of their own."""
 
+    @classmethod
+    def of_gain(cls, gain: np.ndarray, weights: np.ndarray) -> "Lines":
+        """The first projections, if all had these transmissions."""
+        ones = np.broadcast_to(np.ones(gain.shape[1], np.uint8), (len(weights), *gain.shape))
+        return cls(ones, 0, FlatField.of_gain(gain), weights)
+
     @property
     def shape(self) -> tuple[int, int]:
         return len(self.frames), len(self.field.gain)

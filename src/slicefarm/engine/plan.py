@@ -28,13 +28,13 @@ class Plan:
         weight: float = 0,
         as_if_narrow: bool = False,
     ) -> None:
-        """With a `weight`, every ray has that one."""
+        """The lines of a `one_sided` plan get the columns' shares. With a `weight`, every ray has that one."""
         self.degrees = degrees = np.array(angles_deg, np.float64)
         is_wide_turn = columns >= LEAST_COLUMNS and not as_if_narrow and abs(half_turns(angles_deg)) == 2
         weighed = turn_weights if is_wide_turn else angle_weights
-        weights, unpaired = redundancy_weights(degrees) if one_sided else (weighed(degrees), 0 * degrees)
+        weights, unpaired = redundancy_weights(degrees) if one_sided and not weight else (weighed(degrees), 0 * degrees)
         weights = 0 * weights + weight if weight else weights
-        self.weights, self.unpaired = weights, unpaired
+        self.weights, self.unpaired, self.one_sided = weights, unpaired, one_sided
         self.period_deg = 360 if one_sided else 180
         """Projections this far apart can stand in for each other."""
         self.directions_deg = degrees - self.period_deg * np.floor(degrees / self.period_deg)

@@ -8,9 +8,9 @@ import numpy as np
 
 from slicefarm.engine import _native, grid
 from slicefarm.engine.beam_change import BeamChange
-from slicefarm.engine.drift import Drift
+from slicefarm.engine.drift import STEP_PIXELS, Drift
 from slicefarm.engine.flat_field import FlatField
-from slicefarm.engine.full_turn import column_shares
+from slicefarm.engine.full_turn import View, column_shares
 from slicefarm.engine.grid import floats_per_sum
 from slicefarm.engine.lines import Lines
 from slicefarm.engine.plan import Plan, plan_for
@@ -18,10 +18,10 @@ from slicefarm.engine.ramp import response
 from slicefarm.engine.rings import PARTS, SPLITS, Stripes, exp
 from slicefarm.engine.rounding import Rounded, rounded
 from slicefarm.engine.sectors.noise import Noise, limits_rounding
-from slicefarm.engine.summing import LateLines, Summing, View, equal_runs
+from slicefarm.engine.summing import LateLines, Summing, equal_runs
 from slicefarm.engine.sums_memory import aligned
 from slicefarm.engine.threads import Threads
-from slicefarm.engine.unseen_rays import STEP_PIXELS, UnseenRays
+from slicefarm.engine.unseen_rays import UnseenRays
 from slicefarm.engine.verdicts import GOOD, READING
 from slicefarm.model import sectors
 from slicefarm.model.engines import AsIn08
@@ -66,13 +66,13 @@ class RunningSum(Summing):
         for sums, (center, span) in equal_runs(views):
             shape, rows = (columns, settings.slice_columns, settings.angles_deg, bool(span)), len(views[sums])
             plan = plan_for(*shape, 0, True) if isinstance(settings, AsIn08) else plan_for(*shape)
-            shares = column_shares(columns, center, span) if span else np.ones(columns, np.float32)
+            shares = column_shares(columns, center, span)
             own = response(settings.filter, settings.sharp, settings.slice_columns, center)
             tables[center, span] = own, shares
             self._plans += [plan] * rows
             if span:
                 unseen = UnseenRays(settings, center, span, plan, shares, rows) if plan.unpaired.any() else None
-                self._off_middle.append((sums, Drift(plan, shares, rows), unseen, own))
+                self._off_middle.append((sums, Drift(shares, settings.angles, rows), unseen, own))
                 self._hopeless[sums] |= bool(unseen and self._hindsight)  # Continuing lines is not linear.
         self._alike = []
         """Sums of one plan, with a response and shares for all of them or for each."""
@@ -192,7 +192,7 @@ class RunningSum(Summing):
         watched, self._off_middle = self._off_middle, []
         excesses = np.zeros(self._screen.verdicts.shape if watched else 0)
         for sums, drift, _, _ in watched:
-            excesses[:, sums] = drift.excesses(self._screen.good[:, sums])
+            excesses[:, sums] = drift.excesses(self._plans[sums.start], self._screen.good[:, sums])
         if excesses.any():
             self._spread_gain(np.full_like(field.gain, 1 / math.e), -excesses)
         for sums, _, unseen, filtering in watched:
@@ -222,8 +222,7 @@ class RunningSum(Summing):
 
     def _spread_gain(self, gain: np.ndarray, weights: np.ndarray) -> None:
         """Adds a projection with these transmissions at each angle so far."""
-        ones = np.broadcast_to(np.ones(self._settings.columns, np.uint8), (self._summed, *gain.shape))
-        self._spread_apart([Lines(ones, 0, FlatField.of_gain(gain), weights)])
+        self._spread_apart([Lines.of_gain(gain, weights)])
 
     def _spread_apart(self, faint: Iterable[Lines]) -> None:
         """The cells about the origin are so large that they would swallow each small term, so those are summed apart.

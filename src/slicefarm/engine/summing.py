@@ -11,7 +11,7 @@ import numpy as np
 from slicefarm.engine.bad_projections import FEWEST_ANGLES, Screen
 from slicefarm.engine.beam_change import BeamChange, halfway, steady_factors, with_gains_of
 from slicefarm.engine.flat_field import FlatField, flat_field, no_references
-from slicefarm.engine.full_turn import is_one_sided
+from slicefarm.engine.full_turn import View, is_one_sided
 from slicefarm.engine.hindsight import Hindsight
 from slicefarm.engine.lines import NONE, Lines
 from slicefarm.engine.paganin import Retrieval
@@ -29,8 +29,6 @@ from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 
 _T = TypeVar("_T")
-View = tuple[float, range | None]
-"""A sum's centre, and its lit columns if opposite projections have different shares of them."""
 
 
 class _Calibration(NamedTuple):

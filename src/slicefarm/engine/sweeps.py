@@ -12,13 +12,14 @@ from slicefarm.engine.rounding import Rounded
 from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.sectors.sector_sum import Closed, SectorSum
 from slicefarm.engine.steps.corrector import Corrector, behind_the_seam
+from slicefarm.engine.summing import equal_runs
 from slicefarm.engine.sums_memory import KeptSector
 from slicefarm.engine.threads import Threads
 from slicefarm.model.engines import AsIn09
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import CHECK_THE_CENTER, CenterSearch, Flaws, Sweep
 from slicefarm.model.scan import FrameKind, ScanSettings
-from slicefarm.model.sectors import has_linear_flats, in_sectors, late_flats
+from slicefarm.model.sectors import has_linear_flats, in_sectors, is_off_middle, late_flats
 from slicefarm.model.selection import runs_of
 
 _KEPT_RUNS = 16
@@ -64,6 +65,11 @@ def _reading_runs_once(read_band: ReadBand) -> ReadBand:
     return read
 
 
+def _has_shares(settings: ScanSettings, center: float) -> bool:
+    """Sectors about such centres and about others have different rays, and so cannot share a sum."""
+    return is_off_middle(settings, center) and in_sectors(settings.changed({"center": center}))
+
+
 class Sums:
     """`slices` are numbered as in the whole volume, or as in the sweep. `settings` have all the detector's rows.
 
@@ -99,9 +105,11 @@ class Sums:
             if not sweep:
                 begin(some, settings, len(some), some.start)
             elif not sweep.setting:
-                centers = sweep.centers[some.start : some.stop]
-                nearest = min(centers, key=lambda center: abs(2 * center + 1 - settings.columns))
-                begin(some, settings.changed({"center": nearest}).as_wide_as(settings), 1, own.start, centers)
+                for alike, _ in equal_runs(_has_shares(settings, sweep.centers[number]) for number in some):
+                    centers = [sweep.centers[number] for number in some[alike]]
+                    nearest = min(centers, key=lambda center: abs(2 * center + 1 - settings.columns))
+                    one = settings.changed({"center": nearest}).as_wide_as(settings)
+                    begin(some[alike], one, 1, own.start, centers)
             else:  # Each value needs a sum of its own, with the margins that suit it.
                 for number in some:
                     one = sweep.at(settings, sweep.values[number])

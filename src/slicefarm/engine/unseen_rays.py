@@ -12,7 +12,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from slicefarm.engine.angles import between
-from slicefarm.engine.drift import total
+from slicefarm.engine.drift import STEP_PIXELS, total
 from slicefarm.engine.medians import middle, scatter
 from slicefarm.engine.plan import Plan, plan_for
 from slicefarm.engine.rings import exp
@@ -23,7 +23,6 @@ MOST_AIR, LEVEL_AIR = 0.1, 0.003
 """In p. What the far edge reads is taken for a change of the beam: all of it if the edge is level, or else so much."""
 LEAST_SHADOW, SHADOW_SIGMAS, EDGE_COLUMNS = 0.02, 4, 6
 """The sample crosses the near edge if each of so many columns there is this far above the far edge."""
-STEP_PIXELS = 1 << 18
 
 
 class UnseenRays:

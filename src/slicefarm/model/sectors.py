@@ -3,11 +3,12 @@
 import functools
 import itertools
 import math
+from typing import NamedTuple
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from slicefarm.model.engines import AsIn08
+from slicefarm.model.engines import AsIn08, AsIn10
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.wedges import arc_deg
 
@@ -24,6 +25,8 @@ MOST_SHIFT = 0.025
 CENTRED_WITHIN = 0.02
 """Of the width, from the middle. What a full turn sees only once is then the slice's outermost rim."""
 OVERLAP_FROM_ARC_DEG = 190
+HARMLESS_GAP_DEG = 5
+"""In a turn with no wider gap, every projection has an opposite."""
 MOST_OVERRUN = 0.02
 """A steady turn may end this share short of a half or a whole turn, or beyond it."""
 _STEADY_STEPS = 1 / 3, 2.5
@@ -40,28 +43,35 @@ def least_columns(settings: ScanSettings) -> float:
 
 
 def in_sectors(settings: ScanSettings) -> bool:
-    """Such a scan can be summed without its centre and its `late_flats`. A centre far from the guess ends that."""
+    """Such a scan can be summed without its centre and its `late_flats`. A centre far from the guess means new sums."""
     if settings.has_late_steps:
         return False
-    if settings.measured_angles and (settings.turn is not None or not _about(settings)[2]):
+    if settings.measured_angles and (settings.turn is not None or not _about(settings).is_steady):
         return False  # Not until they have all come.
     if settings.columns // settings.bin < least_columns(settings) or settings.rms_tolerance < LEAST_TOLERANCE:
         return False
     if settings.chosen.angles < LEAST_ANGLES or (settings.ring_strength or 1) > 1:
         return False
-    if (guess := assumed_center(settings)) is None and passes(settings) > MOST_PASSES:
+    if (guess := assumed_center(settings)) is None and passes(settings) > MOST_PASSES and isinstance(settings, AsIn10):
         return False
     flats, closing = settings.chosen.flats, settings.chosen.closing_flats or 0
     if (flats - closing or flats) < LEAST_FLATS and (guess is not None or settings.remove_rings or 0 < closing < flats):
         return False
-    middle, known = (settings.columns - 1) / 2, [center for center in (settings.center, guess) if center is not None]
-    is_centred = all(abs(center - middle) <= CENTRED_WITHIN * settings.columns for center in known)
-    return can_shift(settings, settings.center) and (is_centred or not has_opposite_views(settings))
+    if guess is not None:
+        return can_shift(settings, guess if settings.center is None else settings.center)
+    can_be_one_sided = _about(settings).is_round and not isinstance(settings, AsIn10)
+    return can_be_one_sided or not is_off_middle(settings, settings.center)
+
+
+def is_off_middle(settings: ScanSettings, center: float | None) -> bool:
+    """Whether, about this centre, some rays are seen from both sides and others from only one."""
+    is_off = center is not None and abs(center - (settings.columns - 1) / 2) > CENTRED_WITHIN * settings.columns
+    return is_off and has_opposite_views(settings)
 
 
 def in_order(angles_deg: tuple[float, ...]) -> bool:
-    """Other angles, such as golden ones, finish no cell early. Sectors then only spare them the wait for a centre."""
-    return _about_angles(angles_deg)[0] <= MOST_PASSES
+    """Other angles, such as golden ones, finish no cell early, and so have only one sector."""
+    return _about_angles(angles_deg).passes <= MOST_PASSES
 
 
 @functools.lru_cache(64)
@@ -92,7 +102,7 @@ def searched_first(settings: ScanSettings) -> int:
 def can_go_on(begun: ScanSettings, known: ScanSettings) -> bool:
     """Whether sectors that were begun without the centre or the measured angles can become the slices."""
     is_as_planned = not begun.measured_angles or len({half_turns(one.chosen.angles_deg) for one in (begun, known)}) == 1
-    return is_as_planned and in_sectors(known)
+    return is_as_planned and in_sectors(known) and assumed_center(begun) == assumed_center(known)
 
 
 def has_linear_flats(settings: ScanSettings) -> bool:
@@ -102,12 +112,15 @@ def has_linear_flats(settings: ScanSettings) -> bool:
 
 
 def can_shift(settings: ScanSettings, center: float | None) -> bool:
-    guess = assumed_center(settings)
-    return center is None or guess is None or abs(center - guess) <= MOST_SHIFT * settings.columns
+    """Whether sums about the guess can be moved to this centre. The columns' shares of a turn cannot."""
+    if center is None or (guess := _guess(settings)) is None:
+        return True
+    is_off = is_off_middle(settings, center) or is_off_middle(settings, guess)
+    return abs(center - guess) <= MOST_SHIFT * settings.columns and not is_off
 
 
 def has_opposite_views(settings: ScanSettings) -> bool:
-    return _about(settings)[1]
+    return _about(settings).has_opposite_views
 
 
 def has_dense_angles(settings: ScanSettings) -> bool:
@@ -116,7 +129,7 @@ def has_dense_angles(settings: ScanSettings) -> bool:
 
 
 def passes(settings: ScanSettings) -> float:
-    return _about(settings)[0]
+    return _about(settings).passes
 
 
 def is_corrected_late(settings: ScanSettings) -> bool:
@@ -126,7 +139,11 @@ def is_corrected_late(settings: ScanSettings) -> bool:
 
 
 def assumed_center(settings: ScanSettings) -> float | None:
-    """The centre that sectors are summed about, if that is not the true one."""
+    """The centre that sectors are summed about, if that is not the true one. They do without a guess that is no use."""
+    return _guess(settings) if isinstance(settings, AsIn10) or can_shift(settings, settings.center) else None
+
+
+def _guess(settings: ScanSettings) -> float | None:
     if settings.center_guess is not UNSET:
         return settings.center_guess
     return (settings.columns - 1) / 2 if settings.center is None else None
@@ -135,9 +152,7 @@ def assumed_center(settings: ScanSettings) -> float | None:
 def with_found_center(settings: ScanSettings, center: float | None) -> ScanSettings:
     """The recipe keeps what was assumed until the search, since the slices' last bits depend on it."""
     is_assumed = center is not None and settings.columns >= least_columns(settings)
-    return replace(
-        settings, center=center, center_guess=assumed_center(settings) if is_assumed else settings.center_guess
-    )
+    return replace(settings, center=center, center_guess=_guess(settings) if is_assumed else settings.center_guess)
 
 
 def as_summed(settings: ScanSettings) -> ScanSettings:
@@ -152,16 +167,25 @@ def late_flats(settings: ScanSettings) -> int:
     return (settings.closing_flats or 0) if has_both and (has_linear_flats(settings) or in_sectors(settings)) else 0
 
 
-def _about(settings: ScanSettings) -> tuple[float, bool, bool]:
+class _About(NamedTuple):
+    passes: float
+    """How often the angles pass over each direction."""
+    has_opposite_views: bool
+    is_steady: bool
+    is_round: bool
+    """They go all round, with no gap."""
+
+
+def _about(settings: ScanSettings) -> _About:
     """It is kept as a cached property would be, since even hashing the angles is too slow for the scheduler."""
-    kept: dict[str, tuple[float, bool, bool]] = vars(settings)
+    kept: dict[str, _About] = vars(settings)
     return kept.get("_about") or kept.setdefault("_about", _about_angles(settings.chosen.angles_deg))
 
 
 @functools.lru_cache(64)
-def _about_angles(angles_deg: tuple[float, ...]) -> tuple[float, bool, bool]:
-    """How often they pass over each direction, whether they have opposite views, and whether they turn steadily."""
+def _about_angles(angles_deg: tuple[float, ...]) -> _About:
+    is_round = (arc := arc_deg(angles_deg)) >= 360 - HARMLESS_GAP_DEG
     if count := abs(half_turns(angles_deg)):
-        return count, count > 1, True
+        return _About(count, count > 1, True, is_round)
     travel_deg = math.fsum(abs((b - a + 90) % 180 - 90) for a, b in itertools.pairwise(angles_deg))
-    return travel_deg / 180, arc_deg(angles_deg) >= OVERLAP_FROM_ARC_DEG, False
+    return _About(travel_deg / 180, arc >= OVERLAP_FROM_ARC_DEG, False, is_round)

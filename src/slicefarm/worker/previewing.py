@@ -34,7 +34,7 @@ from slicefarm.model.measured import less_many_turns
 from slicefarm.model.messages.work import Preview, Task
 from slicefarm.model.messages.workers import StandIns
 from slicefarm.model.scan import FRAME_KINDS, USUAL_DEADLINE_S, FrameKind, ScanSettings, slot
-from slicefarm.model.sectors import in_sectors, with_found_center
+from slicefarm.model.sectors import can_go_on, with_found_center
 from slicefarm.model.segments import outer_id
 from slicefarm.model.steps import at_stage
 from slicefarm.net.complaints import Complaints
@@ -104,8 +104,8 @@ class _Order:
         if not (job and self.added and job.projections and self.row in job.summed_rows):
             return None
         if settings.center is None:
-            return job if stand_ins and in_sectors(with_found_center(settings, stand_ins.center)) else None
-        return job if not job.in_sectors or in_sectors(settings) else None
+            return job if stand_ins and can_go_on(settings, with_found_center(settings, stand_ins.center)) else None
+        return job if job.can_finish else None
 
     @property
     def lags(self) -> bool:

@@ -11,12 +11,11 @@ from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.stored import room_for
 from slicefarm.coordinator.core.unsaved import Unsaved
 from slicefarm.model.api import Publication
-from slicefarm.model.engines import AsIn08, for_engine
+from slicefarm.model.engines import for_engine
 from slicefarm.model.errors import Problem
 from slicefarm.model.measured import as_measured
 from slicefarm.model.messages.work import NamedFrames
 from slicefarm.model.old_formats import (
-    predates_sectors,
     skipping_blanks_as,
 )
 from slicefarm.model.recipe import Origin
@@ -57,9 +56,8 @@ class ScanRecords(Queued):
             centered = with_found_center(self.acquired, self._settings.center)
             self._settings = skipping_blanks_as(self.header.engine, centered, self.blanks)
             self._skipping = len(self.blanks), self.header.engine
-        is_narrow = predates_sectors(self.header.engine) and not self.header.ended
-        if is_narrow != isinstance(self._settings, AsIn08):  # Its work is planned as its workers do it.
-            self._settings = for_engine(self.header.engine if is_narrow else "", self._settings)
+        # Its work is planned as its workers do it.
+        self._settings = for_engine("" if self.header.ended else self.header.engine, self._settings)
         return self._settings
 
     @property

@@ -82,7 +82,9 @@ def inner_energies(course: Course, spectra: np.ndarray) -> np.ndarray:
     plan, weights = course.plan, course.weights
     every, order = math.ceil(len(spectra) / _MOST_PAIRS), plan.neighbours[plan.neighbours < len(spectra)]
     first, second = order[:-1:every], order[1::every]
-    return energies(plan, spectra[first], spectra[second], math.fsum(weights[first] * weights[second]))
+    # One side of a line, doubled, has twice the whole line's energy. Its even part has just that.
+    parts = np.array([[1], [not plan.one_sided]], np.float32)
+    return energies(plan, spectra[first] * parts, spectra[second], math.fsum(weights[first] * weights[second]))
 
 
 def energies(plan: Plan, first: np.ndarray, second: np.ndarray, weight: float) -> np.ndarray:

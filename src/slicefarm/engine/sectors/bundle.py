@@ -16,6 +16,7 @@ import numpy as np
 
 from slicefarm.engine.angles import cos_sin
 from slicefarm.engine.fourier import product
+from slicefarm.engine.full_turn import View, column_shares
 from slicefarm.engine.lines import NONE, Lines
 from slicefarm.engine.plan import Plan
 from slicefarm.engine.ramp import moving, response
@@ -58,29 +59,29 @@ def in_core(plan: Plan, numbers: np.ndarray) -> np.ndarray:
     return np.asarray(cos * cos)
 
 
-def tables_about(settings: ScanSettings, centers: Sequence[float], movable: bool = False) -> Tables:
-    centers, name = centers if len(set(centers)) > 1 else centers[:1], settings.filter
-    responses = [response(name, settings.sharp, settings.slice_columns, center, movable) for center in centers]
-    return np.stack(responses), np.ones((len(centers), settings.columns), np.float32)
+def tables_about(settings: ScanSettings, views: Sequence[View], movable: bool = False) -> Tables:
+    views, name, columns = views if len(set(views)) > 1 else views[:1], settings.filter, settings.columns
+    responses = [response(name, settings.sharp, settings.slice_columns, center, movable) for center, _ in views]
+    return np.stack(responses), np.stack([column_shares(columns, *view) for view in views])
 
 
 class Bundle:
-    """If it `shifts`, its `centers` are only assumed. Unless the axis `is_upright`, each row has another."""
+    """If it `shifts`, its `views` have assumed centres. Unless the axis `is_upright`, each row has another."""
 
     def __init__(
         self,
         course: Course,
         sums: slice,
         settings: ScanSettings,
-        centers: list[float],
+        views: list[View],
         shifts: bool,
         is_upright: bool,
         threads: Threads,
     ) -> None:
         self.sums, self._rows = sums, sums.stop - sums.start
         self._course, self._shifts, self._threads, plan = course, shifts, threads, course.plan
-        self.movable_from = centers[0] if shifts and is_upright else None
-        self.tables = tables_about(settings, centers, self.movable_from is not None)
+        self.movable_from = views[0][0] if shifts and is_upright else None
+        self.tables = tables_about(settings, views, self.movable_from is not None)
         self.flattening = flattening_for(
             plan.slice_columns, shifts or settings.remove_rings or bool(settings.closing_flats)
         )

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from slicefarm.engine.flat_field import FlatField
+from slicefarm.engine.full_turn import View
 from slicefarm.engine.lines import Lines
 from slicefarm.engine.paganin import Retrieval
 from slicefarm.engine.plan import Plan, plan_for
@@ -87,10 +88,11 @@ class Corrections:
         return np.asarray(steady)
 
     def close(
-        self, bundle: Bundle, shift: float, centers: list[float], late: LateLines | None, hopeless: np.ndarray
+        self, bundle: Bundle, shift: float, views: list[View], late: LateLines | None, hopeless: np.ndarray
     ) -> Sequence[Rings | None]:
-        """Codes a bundle's last sectors. The true `centers` are those of its sums, and it adds to the `hopeless`."""
+        """Codes a bundle's last sectors. Its sums' `views` have the true centres, and it adds to the `hopeless`."""
         sums, plan, noise = bundle.sums, self._plan, self._noise[:, bundle.sums]
+        centers = [center for center, _ in views]
         lines = self._lines[:, self._row_of[sums]] * self._good[self._pairs, sums, None]
         shifting = bounds.of_shift(shift, len(plan.sides), lines, bundle.budget, bundle.movable_from is not None)
         shifting += bounds.of_wall(plan, shift, lines, centers)
@@ -102,11 +104,12 @@ class Corrections:
         if not late or hopeless.all():
             bundle.close_core(shift)
             return [None] * len(centers)
-        spectra = self._spectra(factors := late.factors[:, sums], tables := tables_about(self._settings, centers))
+        spectra = self._spectra(factors := late.factors[:, sums], tables := tables_about(self._settings, views))
         mixes = functools.partial(self._mixes, late, sums, tables)
         bundle.close_core(shift, self._mixes(late, sums, bundle.tables, 0, len(plan.sides)))
         lines, arcs = -FlatField.of_gain(factors[0] * 0 + 1).logarithms(factors), arcs_of(plan, late.shares)
-        rings = [rings_of(lines[:, k], center, plan, self._settings, arcs) for k, center in enumerate(centers)]
+        shared = lines * tables[1]
+        rings = [rings_of(shared[:, k], center, plan, self._settings, arcs) for k, center in enumerate(centers)]
 
         is_usual = self._good[:, sums].all(axis=0) & bounds.are_faint(plan, spectra, noise, streaks_from(plan))
         is_usual &= ~self._wobbles[sums]
@@ -132,7 +135,8 @@ class Corrections:
 
     @property
     def _flat_plan(self) -> Plan:
-        return plan_for(self._settings.columns, self._settings.slice_columns, (0.0,) * 2 * bounds.PAIRS, False, 1.0)
+        plan = self._plan
+        return plan_for(plan.columns, plan.slice_columns, (0.0,) * 2 * bounds.PAIRS, plan.one_sided, 1.0)
 
     def _schedules(self, bundle: Bundle, usual: bool) -> tuple[Schedule, Schedule]:
         """For what the rings miss. Usually that is only near the origin, along a few rays, and the finest streaks.
@@ -168,7 +172,7 @@ class Corrections:
         return self._of_missed(exp((own - beside) * np.sqrt(counts / self._settings.angles)).repeat(2, axis=0))
 
     def _of_missed(self, missed: np.ndarray) -> np.ndarray:
-        tables = tables_about(self._settings, [self._settings.columns / 2])
+        tables = tables_about(self._settings, [(self._settings.columns / 2, None)])
         spectra = (self._spectra(missed[:, sums], tables) for sums in bundles_of(missed.shape[1]))
         return np.concatenate([bounds.of_spectra(self._plan, some) for some in spectra], axis=1)
 

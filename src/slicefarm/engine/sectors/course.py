@@ -52,7 +52,7 @@ class Course:
 
     def take(self, degrees: np.ndarray) -> None:
         """All the true angles so far."""
-        is_whole = len(degrees) == self._count
+        is_whole, one_sided = len(degrees) == self._count, self.plan.one_sided
         new = slice(self.ready, len(degrees) - (not is_whole))
         if self.has_strayed or len(degrees) <= OPENING or new.stop <= new.start:
             return
@@ -66,10 +66,10 @@ class Course:
         self._travels_deg[max(0, new.start - 1) : len(degrees)] = travels
         self.weights[new] = shared_arcs(arc_edges(travels) + self._lead_deg, self._length_deg)[own]
         if is_whole:
-            self.plan = plan_for(self.plan.columns, self.plan.slice_columns, tuple(degrees.tolist()), False)
+            self.plan = plan_for(self.plan.columns, self.plan.slice_columns, tuple(degrees.tolist()), one_sided)
             self.weights[-1] = self.plan.weights[-1]
         self.weights[new] *= travels[own] <= self._outline_deg[-1]
-        self.rays[new] = rays_of(degrees[new], self.weights[new], 1, self.plan.step_cells)
+        self.rays[new] = rays_of(degrees[new], self.weights[new], not one_sided, self.plan.step_cells)
         self.native, self.ready = self.plan.native_with(self.rays), new.stop
         reach_deg = 180 * abs(self._half_turns) * (MOST_OVERRUN + _NEAR_STEPS / self._count)
         self._is_held[new] = np.abs((travels[own] + 90) % 180 - 90) <= reach_deg

@@ -11,10 +11,9 @@ import numpy as np
 
 from slicefarm.engine.angles import cos_sin
 from slicefarm.engine.flat_field import FlatField
-from slicefarm.engine.full_turn import column_shares
+from slicefarm.engine.full_turn import View, column_shares
 from slicefarm.engine.medians import middle, scatter
 from slicefarm.engine.ramp import passed
-from slicefarm.engine.summing import View
 from slicefarm.engine.tables import shared
 from slicefarm.model.noise import can_measure_noise, follows_noise
 from slicefarm.model.processing import FilterName

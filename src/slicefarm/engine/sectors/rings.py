@@ -49,7 +49,8 @@ def _steps_deg(plan: Plan) -> np.ndarray:
 
 def _directions_deg(plan: Plan) -> np.ndarray:
     """A ray at 180 degrees is not mirrored."""
-    return np.asarray(plan.directions_deg + 180 * ((plan.directions_deg < 45) & (plan.headings[1] > 0)))
+    directions = plan.directions_deg - 180 * (plan.directions_deg >= 180) * plan.one_sided
+    return np.asarray(directions + 180 * ((directions < 45) & (plan.headings[1] > 0)))
 
 
 def _breaks(plan: Plan) -> np.ndarray:

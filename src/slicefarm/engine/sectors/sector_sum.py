@@ -9,7 +9,9 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from slicefarm.engine.drift import OverlapDrift
 from slicefarm.engine.flat_field import FlatField
+from slicefarm.engine.full_turn import View, column_shares
 from slicefarm.engine.lines import NONE, Lines
 from slicefarm.engine.paganin import Retrieval
 from slicefarm.engine.plan import Plan, plan_for
@@ -23,14 +25,14 @@ from slicefarm.engine.sectors.corrections import Corrections
 from slicefarm.engine.sectors.course import Course, course_for
 from slicefarm.engine.sectors.noise import Noise, limits_rounding
 from slicefarm.engine.sectors.wobble import Wobble
-from slicefarm.engine.summing import LateLines, Summing, View
+from slicefarm.engine.summing import LateLines, Summing, equal_runs
 from slicefarm.engine.sums_memory import KeptSector, aligned, loaded
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import FIRST_LIGHT, GOOD
 from slicefarm.model.engines import AsIn09
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import FrameKind, ScanSettings
-from slicefarm.model.sectors import as_summed, assumed_center, can_shift, in_sectors
+from slicefarm.model.sectors import as_summed, assumed_center, can_shift, in_sectors, is_off_middle
 from slicefarm.model.selection import runs_of
 
 _PREVIEW_STEP = 1e-5
@@ -57,7 +59,7 @@ class SectorSum(Summing):
         super().__init__(settings if len(centers) else as_summed(settings), rows, threads, first, about)
         self.center, self._shifts = settings.center, guess is not None
         own = self._settings
-        plan = plan_for(own.columns, own.slice_columns, own.angles_deg, False)
+        plan = plan_for(own.columns, own.slice_columns, own.angles_deg, is_off_middle(settings, about[0]))
         self._course = Course(plan, planned=True) if settings.measured_angles else course_for(plan)
         self._waiting: np.ndarray = NONE
         self._held: dict[int, np.ndarray] = {}
@@ -72,6 +74,8 @@ class SectorSum(Summing):
             self._corrections = Corrections(own, self._course, threads, self._count, rows, wobble)
         if len(centers):
             self._hopeless |= [not in_sectors(settings.changed({"center": center})) for center in centers]
+        self._drifts: list[tuple[slice, OverlapDrift]] = []
+        """Each for some sums with the same shares."""
         self._late: LateLines | None = None
         self._closings: dict[int, Closing] = {}
         self._settling = threading.Lock()
@@ -173,17 +177,25 @@ class SectorSum(Summing):
         return bool(self._late_flats)
 
     def _arrange(self, views: list[View], flats: np.ndarray) -> list[Plan]:
-        self._hopeless |= [span is not None for _, span in views]
+        self._summed_views = views
+        self._hopeless |= self._do_not_fit(views)
+        for sums, view in equal_runs(views if self._plan.one_sided else ()):
+            shares = column_shares(self._settings.columns, *view)
+            self._drifts.append((sums, OverlapDrift(shares, self._settings.angles, len(views[sums]))))
         self._raw_field = self._deciding.part(self._own)
         self._noise.watch_flats(flats[:, self._own], self._raw_field, self._verdicts["flats"] == GOOD)
         self._noise.watch_views(views, [True] * self._count)
         return [self._plan] * self._count
 
+    def _do_not_fit(self, views: list[View]) -> list[bool]:
+        """Beside a slit, a row's lit columns may be centred although the detector is not, or the other way round."""
+        return [(span is not None) != self._plan.one_sided for _, span in views]
+
     def _clear(self) -> None:
-        self._bundles, centers = [], self._centers[:, self._own].ravel().tolist()
+        self._bundles, views = [], self._summed_views
         how = self._shifts, not self._raw.tilt_deg, self._threads
         self._bundles = [
-            Bundle(self._course, sums, self._settings, centers[sums], *how) for sums in bundles_of(self._count)
+            Bundle(self._course, sums, self._settings, views[sums], *how) for sums in bundles_of(self._count)
         ]
 
     def _add_stretches(self, frames: np.ndarray, field: FlatField) -> None:
@@ -199,7 +211,9 @@ class SectorSum(Summing):
     def _until_next_stop(self) -> int:
         return min(super()._until_next_stop(), self._bundles[0].next_cut - self._summed)
 
-    def _spread_and_total(self, lines: Lines, stripes: Stripes) -> np.ndarray:
+    def _spread_and_total(self, lines: Lines, stripes: Stripes) -> np.ndarray | None:
+        if self._plan.one_sided:
+            return None  # The totals would have the columns' shares in them.
         return self._spread(lines, *stripes.room(lines.first_angle, len(lines.frames)))
 
     def _spread(self, lines: Lines, *stripes: np.ndarray) -> np.ndarray:
@@ -210,6 +224,9 @@ class SectorSum(Summing):
 
     def _watch(self, raw: np.ndarray, frames: np.ndarray, field: FlatField) -> None:
         self._noise.watch(self._summed, raw[:, self._own], self._raw_field)
+        for sums, drift in self._drifts:
+            lines = np.broadcast_to(frames, (len(frames), *field.gain.shape))[:, sums]
+            drift.watch_frames(self._summed, lines, field.part(sums))
         if self._corrections:
             self._corrections.watch(self._summed, raw)
             if self._watched and not (self._late_flats or self._retrieval or isinstance(self._raw, AsIn09)):
@@ -246,9 +263,25 @@ class SectorSum(Summing):
                 self._spread(Lines(some, first, field, weights))
             self._cut()
 
+    def _level_the_beam(self, field: FlatField) -> None:
+        """Takes each projection's excess away again, as so many times a line of p = 1."""
+        self._hopeless |= self._plan.unpaired.any()  # Measured angles may have left a gap.
+        late, excesses = self._beam_lines(field), np.zeros(self._screen.verdicts.shape)
+        lines = -FlatField.of_gain(field.gain * 0 + 1).logarithms(late.factors)
+        for sums, drift in self._drifts:
+            drift.add(lines[:, sums, drift.columns], late.shares)
+            excesses[:, sums] = drift.excesses(self._plan, self._screen.good[:, sums])
+        lines_of_one = Lines.of_gain(np.full_like(field.gain, 1 / math.e), -excesses)
+        for bundle in (bundle for bundle in self._bundles if excesses[:, bundle.sums].any()):
+            bundle.reopen(range(self._summed))
+            bundle.add(lines_of_one.part(slice(0, None), bundle.sums))
+            bundle.cut(self._levels[:, bundle.sums])
+
     def _all_added(self, field: FlatField) -> None:
         """Does what it can without the centre, for which the search now begins."""
         self._to_follow = self._noise.to_follow(self._levels, good := self._screen.good)
+        if self._drifts:
+            self._level_the_beam(field)
         if not (corrections := self._corrections):
             return
         noise = self._noise.sure(self._levels, good)
@@ -285,8 +318,8 @@ class SectorSum(Summing):
                 if self._late:
                     self._add_stripes(self._late, centers)
             views = self._views(self._field.part(slice(self._rows)).lit(), centers)[sums]
-            self._hopeless[sums] |= [span is not None for _, span in views]
-            rings = self._corrections.close(bundle, shift, [at for at, _ in views], self._late, self._hopeless[sums])
+            self._hopeless[sums] |= self._do_not_fit(views)
+            rings = self._corrections.close(bundle, shift, views, self._late, self._hopeless[sums])
         for row, own in zip(range(sums.start, sums.stop), rings, strict=False):
             self._closings[row] = self._closing(bundle, row, own)
 

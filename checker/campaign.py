@@ -32,7 +32,7 @@ def run_seed(
     with tempfile.TemporaryDirectory(prefix="checker-", dir=SCRATCH) as scratch, (out / "lab.log").open("w") as log:
         command = [
             "env",
-            *["CHECKER_LAYERS=1"] * (not series),
+            *["CHECKER_PARTS=1"] * (not series),
             sys.executable,
             "-m",
             "checker",

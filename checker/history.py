@@ -181,7 +181,7 @@ class Copy(msgspec.Struct, frozen=True, array_like=True):
     file: str
     content: str
     is_its_slice: bool = False
-    """Every checksum holds, and it unpacks to the digest in its name. Such copies may differ in their layers."""
+    """Every checksum holds, and it unpacks to the digest in its name. Such copies may differ in their form."""
     is_undescribed: bool = False
     """It is the pack or index of a folder with no blob, whose index marks bytes that nothing describes."""
     store: str = ""

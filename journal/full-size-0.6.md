@@ -48,7 +48,7 @@ the same pool were running fault tests.
 The first table is from commit 94ff932, and the rest adds the change of e35abf8.
 
 The tail is mostly the time that the slices' last bytes need on the link. [Rounded](../docs/engine.md#rounding) slices pack to about 9 GB,
-and [early layers](../docs/architecture.md#layers) take over half of that across before the scan ends. These three runs took turns with 0.5.0 on the same machines.
+and [early layers](layers.md) take over half of that across before the scan ends. These three runs took turns with 0.5.0 on the same machines.
 
 | Measure | Target | Runs | 0.5.0 |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 The Kestrel tail was the link's time for 9 GB of rounded slices, while the way back stood idle for the scan's 30 s.
 [An earlier round](returning-early.md) sent results early to *finishers* in the tier, and gave that up for the cores that they need.
 Its last option needs none: store an early estimate and what it misses, and let readers add them. That is now the default
-wherever the link is the limit. [The architecture](../docs/architecture.md#layers) says how it works.
+wherever the link is the limit. A worker inverts a running sum, and sends that estimate early. At the end it sends the whole steps by which that misses the slice. [Since 0.11.0](one-sum.md) none is written.
 
 Sizes are for one noisy Kestrel row, from `python -m experiments.early.layers`. A cut is given in projections, of 3,000.
 

@@ -1,4 +1,4 @@
-"""Judging a stored slice by itself. Two right copies need not have equal bytes, since either may be in layers."""
+"""Judging a stored slice by itself. Two right copies need not have equal bytes, since either may be in sectors."""
 
 import functools
 import io

@@ -29,12 +29,9 @@ def test_every_form_that_is_written_has_a_golden_file():
     assert {path.read_bytes()[:4] for path in GOLDEN} == FORMS.keys() - {OLD_STRIPS_MAGIC}
 
 
-@pytest.mark.parametrize("advances", [(), (0,), (1,), (0, 1)])
-def test_a_reader_gets_the_slice_whenever_it_unpacks_the_early_parts(advances):
+def test_a_reader_gets_the_slice_from_the_early_parts_that_it_has_and_the_last():
     tops = [rounded(share * noise(40), 1e-4) for share in (0.5, 0.9, 1)]
     (*early, last), parts, image = packed_layers(tops), Assembly(), np.empty_like(tops[0].image)
-    for place, part in enumerate(early):
+    for part in early:
         parts.add(part.name, part.blob)
-        if place in advances:
-            parts.advance(image)
-    assert saved(unpack_slice(last.name, last.blob, image, *parts.completed(last.name))) == saved(tops[-1].image)
+    assert saved(unpack_slice(last.name, last.blob, image, parts.completed(last.name))) == saved(tops[-1].image)

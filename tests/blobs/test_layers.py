@@ -1,26 +1,48 @@
-"""Layers add up to the slice's very bits, whatever the estimates were."""
+"""The layers that earlier releases wrote add up to the slice's very bits, whatever the estimates were."""
 
+import itertools
+import struct
 import zlib
+from dataclasses import replace
 
 import numpy as np
 import pytest
+import zstandard
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import DamagedError
+from slicefarm.blobs.forms import STRIPS_MAGIC
 from slicefarm.blobs.parts import Split, above, joint_index, renamed
 from slicefarm.blobs.slices import pack_slice, unpack_slice
-from slicefarm.blobs.strips import Estimate
+from slicefarm.blobs.strips import STRIP_PIXELS
 from slicefarm.engine.rounding import rounded
 from tests.blobs.test_slices import noise, saved
 
 
+def layer(row, top, base=None, below=None):
+    """As release 0.10.0 wrote them, but with weights of zero. `below` is the image of the layer `base`."""
+
+    @np.errstate(over="ignore")
+    def in_steps(image):
+        return (np.ascontiguousarray(image) / np.float32(top.step) + np.float32(3 << 22)).view("<i4")
+
+    packed = pack_slice(f"layers/{row}", *top)
+    if not base:
+        return packed
+    steps, (height, columns), strips = in_steps(top.image) - in_steps(below), top.image.shape, []
+    for some in np.split(steps, range(0, height, min(height, STRIP_PIXELS // columns))[1:]):
+        planes = (some << 1 ^ some >> 31).reshape(-1, 1).view(np.uint8).T
+        header = struct.pack("<3Hf16s336x", height, columns, len(some), top.step, bytes.fromhex(base.digest))
+        strips.append(header + zstandard.compress(struct.pack("<2H", 0, columns) * len(some) + planes.tobytes()))
+    return replace(packed, blob=blob_format.join_blocks(packed.name, STRIPS_MAGIC, 128 + top.image.nbytes, strips))
+
+
 def packed_layers(tops):
-    layers, base = [], None
-    for top in tops:
-        layers.append(pack_slice("layers/7", *top, base))
-        base = Estimate(layers[-1].digest, top.image)
+    layers = [layer(7, tops[0])]
+    for below, top in itertools.pairwise(tops):
+        layers.append(layer(7, top, layers[-1], below.image))
     return layers
 
 
@@ -38,10 +60,11 @@ def assert_adds_up(tops):
     assert name == pack_slice("slices/7", *tops[-1]).name
     assert saved(unpack_slice(name, blob)) == b"".join(blob_format.unpack(name, read_at, index)) == file
     assert [Split.of(layer.name, layer.blob).base for layer in layers] == ["", *(layer.digest for layer in layers[:-1])]
-    for top, layer in zip(tops[:-1], layers, strict=False):
-        head, start = above(name, read_at, index, layer.digest)
-        upper = head + blob[start:]
-        assert saved(unpack_slice(layers[-1].name, upper, top.image.copy(), layer.digest)) == file
+    for count, base in enumerate(layers[:-1], 1):
+        head, start = above(name, read_at, index, base.digest)
+        if base.digest not in (each.digest for each in layers[: count - 1]):  # Equal estimates have one digest.
+            earlier = [(each.name, each.blob) for each in layers[:count]]
+            assert saved(unpack_slice(layers[-1].name, head + blob[start:], None, earlier)) == file
     assert above(name, read_at, index, "ab" * 16) is None
 
 
@@ -57,9 +80,8 @@ def test_layers_of_several_strips_add_up():
 
 def test_a_layer_is_never_unpacked_without_its_base():
     first, last = packed_layers([rounded(share * noise(30), 1e-4) for share in (0.9, 1)])
-    for base in ("", last.digest):
-        with pytest.raises(DamagedError, match="not a whole slice"):
-            unpack_slice(last.name, last.blob, unpack_slice(first.name, first.blob), base)
+    with pytest.raises(DamagedError, match="not a whole slice"):
+        unpack_slice(last.name, last.blob, unpack_slice(first.name, first.blob))
 
 
 def test_stored_layers_mean_the_same_for_ever():

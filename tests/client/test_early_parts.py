@@ -40,6 +40,6 @@ async def test_a_reader_gets_many_parts_to_a_request_and_never_waits_for_one(fau
     with contextlib.closing(Fetcher(None, "g/a", "slices", 1)) as fetcher, contextlib.closing(early):
         early.follow(set(range(ROWS)), fetcher)
         await asyncio.sleep(0.6)
-        assert [(await early.take(row)).digest for row in range(ROWS)] == expected
+        assert [early.take(row).digest for row in range(ROWS)] == expected
     await asyncio.wait([early._task])
     assert len(asked) < ROWS

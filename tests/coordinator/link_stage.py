@@ -6,10 +6,10 @@ import random
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
-from slicefarm.engine.estimates import LAST_PART
 from slicefarm.model.messages.work import Progress
 from slicefarm.model.messages.workers import Part, Usage
 from slicefarm.model.scan import FRAME_PACKING
+from slicefarm.model.sectors import LAST_PART
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 from tests.coordinator.stage import HOLDERS, Stage
 

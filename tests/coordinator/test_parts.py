@@ -3,6 +3,7 @@
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from slicefarm.coordinator.core.costs import fewest_shares
 from slicefarm.coordinator.core.leases.windows import Slack, grant_windows
@@ -176,3 +177,26 @@ def test_no_worker_is_sent_to_a_store_that_has_left_for_its_parts():
         scan.parts.add(Part(scan.id, row, "d1", "", each, 1))
     worker = stage.farm.worker_reported(worker_report(worker.report.name))
     assert [part.holders for part in stage.farm.orders_for(worker).scans[0].parts] == [HOLDERS[:1]]
+
+
+def test_only_a_large_scan_in_sectors_gets_an_early_window_and_only_of_an_idle_link():
+    def early(scan_settings, others_wait_bytes=0):
+        stage = Stage(workers=64, link_mb_s=1000)
+        other, scan = stage.accept("g/other", settings()), stage.accept("g/a", scan_settings)
+        stage.save(scan, list(scan.unsaved)[:2200])
+        stage.workers = {name: {"waiting_bytes": {other.id: (0, others_wait_bytes)}} for name in stage.workers}
+        stage.wait(0.2)
+        return stage.farm.fleet.windows_of(scan).early
+
+    assert early(kestrel()) > 0
+    assert early(kestrel(), others_wait_bytes=1e8) == 0
+    assert early(kestrel(tolerance=0)) == early(kestrel(ring_strength=3)) == early(replace(kestrel(), rows=16)) == 0
+
+
+def test_no_parts_are_sent_where_only_the_disks_are_short():
+    stage = Stage(workers=64, link_mb_s=100_000)
+    scan = stage.accept("g/a", kestrel())
+    stage.farm.fleet.meters.disks_probed(600e6)
+    stage.save(scan, list(scan.unsaved)[:2200])
+    stage.wait(0.2)
+    assert stage.farm.fleet.windows_of(scan).early == 0

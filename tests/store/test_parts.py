@@ -14,7 +14,6 @@ from slicefarm.blobs.parts import joined as joined_parts
 from slicefarm.blobs.parts import renamed
 from slicefarm.blobs.protocol import Priority
 from slicefarm.blobs.slices import pack_slice, unpack_slice
-from slicefarm.blobs.strips import Estimate
 from slicefarm.engine.rounding import rounded
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.threads import Threads
@@ -24,6 +23,7 @@ from slicefarm.store.keeping.blob_source import NoCopyError
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.saving.copies import CopyWriter
 from tests.blobs.test_layers import joined, packed_layers
+from tests.blobs.test_layers import layer as layer_of
 from tests.blobs.test_slices import noise
 from tests.coordinator.stage import config
 from tests.store.test_copies import no_drains
@@ -98,7 +98,7 @@ async def test_the_parts_of_many_rows_share_a_request_and_a_sync(stores, monkeyp
     monkeypatch.setattr(_native, "append", lambda *how: syncs.append(append(*how)))
     tops = [rounded(share * noise(60), 1e-4) for share in (0.8, 1)]
     early = [pack_slice(f"layers/{row}", *tops[0]) for row in rows]
-    last = [pack_slice(f"layers/{row}", *tops[1], Estimate(early[0].digest, tops[0].image)) for row in rows]
+    last = [layer_of(row, tops[1], early[0], tops[0].image) for row in rows]
     await stores.put_parts("s0", "s1", SCAN, {part.name: part.blob for part in early[1:]}, Priority.EARLY)
     assert len(stores.sent) == len(syncs) == 2
     holders = await stores.join_parts("s0", "s1", SCAN, {part.name: part.blob for part in last}, Priority.BULK)

@@ -1,16 +1,22 @@
 """Sectors reach the stores while their scan runs, and a fault on the way costs only what was not saved."""
 
+import io
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
+import tifffile
 
 from slicefarm import Client
 from slicefarm.blobs.format import HEADER
 from slicefarm.blobs.forms import SECTORS_MAGIC
 from slicefarm.blobs.parts import Assembly, is_part
+from slicefarm.blobs.pictures import reduced
 from slicefarm.client.early import EarlyParts
+from slicefarm.export import export_slices
 from tests.system.farm import scan_path
+from tests.system.scans import random_scan
 from tests.system.test_sectors import CLOSING, ORDINARY, scan_of
 from tests.waiting import eventually
 
@@ -71,6 +77,26 @@ def test_each_byte_crosses_once_and_a_reader_who_follows_needs_only_the_last_par
     assert sum(farm.final("returned_bytes").values()) < 1.2 * sum(map(len, blobs))
 
 
+def test_every_route_gives_the_slices_and_none_gives_an_early_part(start, tmp_path, monkeypatch):
+    early, add, came, completed = set(), Assembly.add, [], Assembly.completed
+    monkeypatch.setattr(Assembly, "add", lambda *given: early.add(given[1].split(".")[1]) or add(*given))
+    monkeypatch.setattr(Assembly, "completed", lambda *given: came.append(given[1]) or completed(*given))
+    scan = mostly_sent(farm := start())
+    path, first = scan_path(scan.name), parts(farm, scan)[0]
+    with Client.from_file(farm.file) as client, ThreadPoolExecutor() as pool:
+        exporting = pool.submit(export_slices, client, scan.name, tmp_path / "stack")
+        eventually(lambda: len(early) == scan.rows)
+        assert [farm.ask("GET", f"{path}/{route}/0").status_code for route in ("slices", "packed/slices")] == [409] * 2
+        assert all(are_sectors(finish(farm, scan)))
+        exporting.result()
+        assert any(map(is_part, came))
+        assert client.volume(scan.name).tobytes() == scan.reference.tobytes()
+    assert np.array_equal([tifffile.imread(file) for file in sorted(tmp_path.glob("stack/*.tiff"))], scan.reference)
+    picture = np.load(io.BytesIO(farm.get(f"{path}/slices/3?size=64").content))
+    assert np.allclose(picture, reduced(scan.reference[3], 64), 0, 1e-6 * abs(picture).max())
+    assert farm.http.get(first["url"]).status_code == 503  # The stores have let go of it.
+
+
 def test_a_reader_who_waits_for_one_slice_fetches_its_early_parts_and_no_others(start, monkeypatch):
     early, add, came, completed = set(), Assembly.add, [], Assembly.completed
     monkeypatch.setattr(Assembly, "add", lambda *given: add(*given) or early.add(given[1].split(".")[1]))
@@ -108,6 +134,15 @@ def test_a_successor_sends_only_what_was_not_saved(start):
     assert sent_bytes < 0.9 * sum(map(len, blobs))
 
 
+def test_a_reader_who_follows_gets_the_rows_of_a_lost_worker(start):
+    scan = mostly_sent(farm := start())
+    with Client.from_file(farm.file) as client, ThreadPoolExecutor() as pool:
+        volume = pool.submit(client.volume, scan.name)
+        farm.kill(max(farm.workers().values(), key=lambda worker: worker["leased_rows"])["name"])
+        finish(farm, scan)
+        assert volume.result().tobytes() == scan.reference.tobytes()
+
+
 def test_a_new_leader_hears_of_the_saved_parts(start):
     scan = mostly_sent(farm := start())
     saved = {part["digest"] for part in parts(farm, scan)}
@@ -124,3 +159,13 @@ def test_rows_that_need_the_exact_pass_go_whole_without_their_parts(start):
 
 def test_rows_that_are_summed_again_about_another_centre_do_without_their_first_parts(start):
     finish(farm := start(), mostly_sent(farm, off_middle=30))
+
+
+def test_a_worker_in_the_tier_is_not_held_to_the_link(start_farm):
+    """Which rows it gets beside others depends on who is late, so tests/coordinator/test_tier_workers.py has that."""
+    link_mb_s = 0.02
+    farm = start_farm(link_mb_s=link_mb_s, workers=1, tier_workers=1)
+    farm.run(scan := random_scan(rows=24, columns=300, angles=100, tolerance=0, deadline_s=3600))
+    stored = sum(len(farm.get(f"{scan_path(scan.name)}/packed/slices/{row}").content) for row in range(scan.rows))
+    assert farm.final("returned_bytes")["worker-0"] >= stored
+    assert stored > 2 * 120 * link_mb_s * 1e6  # The link would take over twice as long as `run` waits.

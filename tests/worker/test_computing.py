@@ -18,7 +18,7 @@ from slicefarm.worker.job import Job
 from slicefarm.worker.known_scan import KnownScan
 from tests.bands import cut_band
 from tests.coordinator.stage import settings
-from tests.worker.workshop import Acquisition, Workshop, declared
+from tests.worker.workshop import Acquisition, Workshop, declared, pixels_of
 
 BAND = cut_band(pack_frame("a", np.ones((8, 32), np.uint16).tobytes(), (32, 2)), range(8))
 
@@ -93,5 +93,5 @@ async def test_a_lone_awaited_row_closes_ahead_of_its_bundle(monkeypatch, awaite
         await shop.take(range(made.settings.frames))
         (job,), computer = shop.conveyor.jobs.values(), shop.computer
         job.scan.awaited, before = awaited, len(computer.sectors(job, 0))
-        assert computer.final_slice(job, 5).pixels.image.tobytes() == made.reconstructed()[5]
+        assert pixels_of(computer.final_slice(job, 5)) == made.reconstructed()[5]
         assert [row for row in range(8) if len(computer.sectors(job, row)) > before] == corrected

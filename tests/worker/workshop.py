@@ -9,6 +9,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from slicefarm.blobs.bands import pack_frame
+from slicefarm.blobs.slices import unpack_slice
 from slicefarm.engine import Threads, reconstruct
 from slicefarm.model.blanks import skipping_blanks
 from slicefarm.model.config import WorkerSettings
@@ -85,6 +86,11 @@ class Acquisition:
             return [image.tobytes() for one in each for image in reconstruct(one, read, threads, row)]
 
 
+def pixels_of(finished):
+    packed = finished.whole("slices/0")
+    return unpack_slice(packed.name, packed.blob).tobytes()
+
+
 class Workshop(contextlib.ExitStack):
     def __init__(self, made, task_rows=16, scratch=None, **settings):
         super().__init__()
@@ -134,7 +140,7 @@ class Workshop(contextlib.ExitStack):
         if batch := self.conveyor.next_return(1):
             closed = {row: self.computer.final_slice(batch.job, row) for row in batch.rows}
             self.conveyor.cannot_close(batch, [row for row in closed if not closed[row]])
-            self.slices |= {row: closed[row].pixels.image.tobytes() for row in batch.rows}
+            self.slices |= {row: pixels_of(closed[row]) for row in batch.rows}
             batch.job.told_rows.update(batch.rows)
             self.conveyor.returned(batch)
             self.conveyor.begin_other_passes()

@@ -50,10 +50,8 @@ def read_bands(
 ) -> None:
     """Fills `bands` end to end, and `sizes` as uint32. A place is a blob's name, offset and size in the file."""
 
-def to_residuals(
-    strip: _Strip, pixels: NDArray[Any], estimate: NDArray[Any] | bytes, spans: NDArray[Any], planes: NDArray[Any], /
-) -> tuple[int, int]:
-    """Returns how many planes are used, and how many bytes of each. The estimate may be empty."""
+def to_residuals(strip: _Strip, pixels: NDArray[Any], spans: NDArray[Any], planes: NDArray[Any], /) -> tuple[int, int]:
+    """Returns how many planes are used, and how many bytes of each."""
 
 def from_residuals(
     strip: _Strip, packed: memoryview, swapped: bool, pixels: NDArray[Any], on_estimate: bool, /

@@ -32,8 +32,6 @@ class Blocks(NamedTuple):
 class Form(abc.ABC):
     """Its methods raise `ValueError` for blocks that are not of this form."""
 
-    adds_up = False
-    """Whether each part can be unpacked as it comes, into an image that holds those before it."""
     streams = True
     """Whether `as_file` holds only a piece at a time."""
 
@@ -41,8 +39,7 @@ class Form(abc.ABC):
     def shape(self, blocks: Blocks) -> tuple[int, int]: ...
 
     @abc.abstractmethod
-    def unpack(self, blocks: Blocks, image: Image, base: str) -> None:
-        """`base` is the digest of the parts that are in the image already, or empty."""
+    def unpack(self, blocks: Blocks, image: Image) -> None: ...
 
     @abc.abstractmethod
     def as_file(self, blocks: Blocks) -> Iterator[bytes | memoryview]:
@@ -71,7 +68,7 @@ class _Floats(Form):
     def shape(self, blocks: Blocks) -> tuple[int, int]:
         return npy_shape(blosc.decompress(blocks.at(0)))
 
-    def unpack(self, blocks: Blocks, image: Image, base: str) -> None:
+    def unpack(self, blocks: Blocks, image: Image) -> None:
         rest = image.reshape(-1).view(np.uint8)
         for place, piece in enumerate(self.as_file(blocks)):  # In 0.4.0, pixels follow the header in the first block.
             pixels = np.frombuffer(piece, np.uint8, offset=0 if place else NPY_HEADER_BYTES)
@@ -85,9 +82,10 @@ class _Floats(Form):
 
 
 class _Layers(Form):
-    """Rounded pixels, in one layer of strips or several. Each layer is a part, and adds what those before it miss."""
+    """Rounded pixels, in one layer of strips. Up to release 0.10.0, further layers added what those before them missed.
 
-    adds_up = True
+    Each of those is a part, and workers of that release still send them while a cluster is upgraded.
+    """
 
     def __init__(self, is_old: bool) -> None:
         self._is_old = is_old
@@ -98,12 +96,12 @@ class _Layers(Form):
     def step(self, blocks: Blocks) -> float:
         return Strip.parse(blocks.at(blocks.length - 1), self._is_old).prediction[0]
 
-    def unpack(self, blocks: Blocks, image: Image, base: str) -> None:
-        list(self._strips(blocks, image, base))
+    def unpack(self, blocks: Blocks, image: Image) -> None:
+        list(self._strips(blocks, image))
 
     def as_file(self, blocks: Blocks) -> Iterator[bytes | memoryview]:
         header = npy_header(self.shape(blocks))
-        for place, rows in enumerate(self._strips(blocks, None, "")):
+        for place, rows in enumerate(self._strips(blocks, None)):
             yield rows.data.cast("B") if place else header + rows.data.cast("B")
 
     def base(self, head: memoryview) -> str | None:
@@ -112,11 +110,11 @@ class _Layers(Form):
     def room_bytes(self, first_part_bytes: int, file_bytes: int) -> int:
         return _LAYERS_ROOM * first_part_bytes
 
-    def _strips(self, blocks: Blocks, out: Image | None, base: str) -> Iterator[Image]:
+    def _strips(self, blocks: Blocks, out: Image | None) -> Iterator[Image]:
         """Yields the rows of each strip, with all their layers added."""
         top = Strip.parse(blocks.at(0), self._is_old)
         firsts = range(0, top.shape[0], top.rows)
-        if blocks.length % len(firsts) or top.base not in ("", base):
+        if blocks.length % len(firsts) or top.base:
             raise ValueError("It is not a whole slice")
         for place, first in enumerate(firsts):
             shape = min(top.rows, top.shape[0] - first), top.shape[1]
@@ -140,7 +138,7 @@ class _Sectors(Form):
     def step(self, blocks: Blocks) -> float:
         return codec.closing_of(blocks.at(blocks.length - 1)[BASE_BYTES:]).step
 
-    def unpack(self, blocks: Blocks, image: Image, base: str) -> None:
+    def unpack(self, blocks: Blocks, image: Image) -> None:
         codec.decode(*self._whole(blocks), image)
 
     def block_sums(self, blocks: Blocks) -> np.ndarray:
@@ -153,7 +151,7 @@ class _Sectors(Form):
         return sectors, codec.closing_of(closing)
 
     def as_file(self, blocks: Blocks) -> Iterator[bytes | memoryview]:
-        self.unpack(blocks, image := aligned(*self.shape(blocks)), "")
+        self.unpack(blocks, image := aligned(*self.shape(blocks)))
         pixels = image.data.cast("B")
         yield npy_header(image.shape)
         yield from (pixels[start : start + _PIECE_BYTES] for start in range(0, len(pixels), _PIECE_BYTES))

@@ -13,8 +13,7 @@ from typing import Final, NamedTuple
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import CHECKSUM_BYTES, Bytes, DamagedError, Index, ReadAt
 from slicefarm.blobs.forms import FORMS, HEAD_BYTES
-from slicefarm.blobs.slices import Parts, unpack_slice
-from slicefarm.blobs.strips import Image
+from slicefarm.blobs.slices import Parts
 
 KIND: Final = "layers"
 """Readers know parts by this word, whatever their form."""
@@ -80,35 +79,21 @@ class Split:
 
 
 class Assembly:
-    """The early parts of one slice, at a reader. Unpacking blocks, and raises `DamagedError`."""
+    """The early parts of one slice, at a reader."""
 
     def __init__(self) -> None:
-        self.digest = self._unpacked = ""
-        """Of all its parts, and of those that are in the image."""
+        self.digest = ""
+        """Of all its parts."""
         self._packed: list[tuple[str, Bytes]] = []
-        self.can_advance = False
-
-    @property
-    def packed_bytes(self) -> int:
-        return sum(len(blob) for _, blob in self._packed)
 
     def add(self, name: str, blob: Bytes) -> None:
         """Its base must be `digest`."""
-        form = FORMS.get(blob_format.read_index(name, blob_format.in_memory(blob)).magic)
-        self.digest, self.can_advance = name.rpartition(".")[2], bool(form and form.adds_up)
+        self.digest = name.rpartition(".")[2]
         self._packed = [*self._packed, (name, blob)]  # A copy of this assembly keeps its own.
 
-    def advance(self, image: Image) -> None:
-        """Unpacks what need not wait for the last part. It must be the same image each time."""
-        if self.can_advance:
-            name, blob = joined(self._packed)
-            with blob_format.decoding(name):
-                unpack_slice(name, blob, image, self._unpacked)
-            self._unpacked, self._packed, self.can_advance = self.digest, [], False
-
-    def completed(self, name: str) -> tuple[str, Parts]:
-        """For a blob that a store has sent as the slice: the base and the earlier parts to unpack it with."""
-        return (self._unpacked, self._packed) if is_part(name) else ("", ())
+    def completed(self, name: str) -> Parts:
+        """For a blob that a store has sent as the slice: the earlier parts to unpack it with."""
+        return self._packed if is_part(name) else ()
 
 
 def is_part(name: str) -> bool:

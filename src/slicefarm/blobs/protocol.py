@@ -37,7 +37,7 @@ class Priority(enum.IntEnum):
     BULK = 2
     """Other slices, and frames that are ahead."""
     EARLY = 3
-    """Estimates of slices, sent before their scan has ended."""
+    """Parts of slices, sent before their scan has ended."""
     READING = 4
     """The rest of an answer that has begun."""
     NEW_READ = 5

@@ -8,7 +8,7 @@ import numpy as np
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.forms import BASE_BYTES, BLOSC_MAGIC, FORMS, SECTORS_MAGIC, STRIPS_MAGIC, Blocks, Form
-from slicefarm.blobs.strips import NPY_HEADER_BYTES, Estimate, Image, npy_header, pack_strips
+from slicefarm.blobs.strips import NPY_HEADER_BYTES, Image, npy_header, pack_strips
 from slicefarm.engine.sums_memory import aligned
 from slicefarm.model.records import blob_name, digest_of
 
@@ -30,13 +30,13 @@ def slice_digest(image: Image) -> str:
     return digest_of(npy_header(image.shape), np.ascontiguousarray(image).reshape(-1).data)
 
 
-def pack_slice(slot: str, image: Image, step: float = 0, base: Estimate | None = None) -> Packed:
-    """Nothing is lost. Give the step to which the image was rounded, if it was. With a base, it packs only a layer."""
+def pack_slice(slot: str, image: Image, step: float = 0) -> Packed:
+    """Nothing is lost. Give the step to which the image was rounded, if it was."""
     image = np.ascontiguousarray(image, "<f4")
     header, pixels = npy_header(image.shape), image.reshape(-1)
     name = blob_name(slot, digest := slice_digest(image))
     if step:
-        magic, chunks = STRIPS_MAGIC, list(pack_strips(image, step, base))
+        magic, chunks = STRIPS_MAGIC, list(pack_strips(image, step))
     else:
         pieces: list[Bytes] = [header]
         pieces += (pixels[first : first + _BLOSC_PIXELS].data for first in range(0, image.size, _BLOSC_PIXELS))
@@ -54,11 +54,10 @@ def pack_sectors(slot: str, chunks: Sequence[bytes], columns: int, base: str, di
     return Packed(name, digest, blob_format.join_blocks(name, SECTORS_MAGIC, NPY_HEADER_BYTES + 4 * columns**2, blocks))
 
 
-def unpack_slice(name: str, blob: Bytes, out: Image | None = None, base: str = "", earlier: Parts = ()) -> Image:
+def unpack_slice(name: str, blob: Bytes, out: Image | None = None, earlier: Parts = ()) -> Image:
     """Checks the whole blob, and raises `DamagedError`. `out` must be C-contiguous, and have the slice's shape.
 
-    If `out` holds the parts up to the one whose digest is `base`, the blob may have only those after it.
-    It may also lack the `earlier` ones, which lie between those two, and were checked when they came.
+    The blob may lack the slice's `earlier` parts, which were checked when they came.
     """
     form, blocks = _opened(name, blob)
     if earlier:  # Joining them would copy megabytes under the interpreter's lock.
@@ -69,7 +68,7 @@ def unpack_slice(name: str, blob: Bytes, out: Image | None = None, base: str = "
         shape = form.shape(blocks)
     image = _room(shape, out)
     with blob_format.decoding(name):
-        form.unpack(blocks, image, base)
+        form.unpack(blocks, image)
     return image
 
 

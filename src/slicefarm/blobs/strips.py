@@ -3,9 +3,9 @@
     strip: the slice's shape, the strip's rows, the step, the base, the weights | zstd frames
 
 The spans have a frame, and so has each half of a plane. Up to 0.6.0, all were in one.
-The base is the digest of the estimate that the strip lies on, or zeros. native/strips.h describes the prediction. The
-ramp filter colours a slice's noise, which is why neighbours tell anything about it. What a narrow range of angles adds
-to an estimate is all streaks in one direction, and they tell far more. The weights are fitted by least squares.
+The base is zeros. Releases 0.6.0 to 0.10.0 also wrote further layers, whose base is the digest of the estimate that
+they lie on. native/strips.h describes the prediction. The ramp filter colours a slice's noise, which is why neighbours
+tell anything about it. The weights are fitted by least squares.
 """
 
 import re
@@ -34,11 +34,6 @@ _OLD_NEIGHBOURS = [13 * row + column for row in (3, 4, 5) for column in range(3,
 _PIXELS_A_SAMPLE, _LEAST_SAMPLES, _MOST_SAMPLES = 50, 300, 4000
 _DAMPING = 1e-7
 """Huge weights gain little in the circle, and lose more at its edge."""
-
-
-class Estimate(NamedTuple):
-    digest: str
-    image: Image
 
 
 class Strip(NamedTuple):
@@ -95,29 +90,28 @@ def npy_image(file: bytes | bytearray | memoryview) -> Image:
     return np.frombuffer(file, "<f4", offset=NPY_HEADER_BYTES).reshape(npy_shape(file)).copy()
 
 
-def pack_strips(image: Image, step: float, base: Estimate | None = None) -> Iterator[bytes]:
+def pack_strips(image: Image, step: float) -> Iterator[bytes]:
     """Raises `ValueError` unless every pixel is a multiple of the step."""
     height, columns = image.shape
-    most_rows, weights = min(height, STRIP_PIXELS // columns), _fitted_weights(image, step, base)
-    digest = bytes.fromhex(base.digest if base else "")
+    most_rows, weights = min(height, STRIP_PIXELS // columns), _fitted_weights(image, step)
     room, zstd = np.empty(_MOST_PLANES * most_rows * columns, np.uint8), zstandard.ZstdCompressor(0, None, HUFFMAN)
     for first in range(0, height, most_rows):
-        strip, below = image[first : first + most_rows], base.image[first : first + most_rows] if base else b""
+        strip = image[first : first + most_rows]
         spans, planes = np.empty((len(strip), 2), "<u2"), room[: _MOST_PLANES * strip.size].reshape(_MOST_PLANES, -1)
         fields = len(strip), columns, step, _WEIGHT_BITS, weights
-        used, count = _native.to_residuals(fields, strip, below, spans, planes)
+        used, count = _native.to_residuals(fields, strip, spans, planes)
         halves = (half for plane in planes[:used] for half in (plane[: count // 2], plane[count // 2 : count]))
         frames = [zstd.compress(part.data) for part in (spans.reshape(-1), *halves) if part.size]  # A code for each.
-        yield b"".join([_HEADER.pack(height, columns, len(strip), step, digest, weights), *frames])
+        yield b"".join([_HEADER.pack(height, columns, len(strip), step, b"", weights), *frames])
 
 
-def _fitted_weights(image: Image, step: float, base: Estimate | None) -> bytes:
+def _fitted_weights(image: Image, step: float) -> bytes:
     """They add up to one, so a level costs nothing. A small image is not worth the fit, and takes the left pixel."""
     weights, samples = np.zeros(_WEIGHTS, "<i4"), min(_MOST_SAMPLES, image.size // _PIXELS_A_SAMPLE)
     if samples >= _LEAST_SAMPLES and min(image.shape) > 2 * _REACH:
         picked = _windows(image, samples) / step
         inside = (picked[:, [0, 2 * _REACH, -1 - 2 * _REACH, -1]] != 0).all(axis=1)  # The circle's edge would mislead.
-        picked = (picked - np.rint(_windows(base.image, samples) / step) if base else picked)[inside]
+        picked = picked[inside]
         rises = (picked[:, : _WEIGHTS + 1] - picked[:, _WEIGHTS - 1, None]).astype(float)
         moments = rises.T @ rises
         if (scale := moments.trace() / _WEIGHTS) > 0:

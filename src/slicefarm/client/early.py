@@ -28,7 +28,7 @@ _POLL_S, _TRIES, _PARTS_A_REQUEST = 0.25, 3, 40
 _FIRST_POLL_S = 1.0
 """For a reader of one slice, until that has a part. There may be many such readers, and many scans have none."""
 _MEMORY_SHARE = 0.25
-"""Of what is free at the start, for parts that stay packed."""
+"""Of what is free at the start, for early parts."""
 
 
 @dataclass
@@ -37,7 +37,6 @@ class _Row:
     coming: list[PartLink] = field(default_factory=list)
     is_fetching: bool = False
     failures: int = 0
-    changing: asyncio.Lock = field(default_factory=asyncio.Lock)
 
     def next_store(self) -> str:
         """That of the next part which follows those that it has, or else empty."""
@@ -52,22 +51,12 @@ class _Row:
             self.parts, self.failures = self.parts if part.base else Assembly(), 0
             self.parts.add(part.name, part.blob)
 
-    async def advance(self, room: Image, fetcher: Fetcher) -> None:
-        """If that fails, it has no parts."""
-        advanced = Assembly()
-        try:
-            with contextlib.suppress(DamagedError):
-                await fetcher.in_thread(self.parts.advance, room)
-                advanced = self.parts
-        finally:
-            self.parts = advanced
-
 
 async def rest_of_slice(row: int, parts: Assembly, fetcher: Fetcher) -> Image:
     """The final slice, of which the caller has these parts."""
     images, fetcher.bases[row] = [], parts.digest
     await fetcher.fetch(
-        [row], lambda _, name, blob: images.append(checked_slice(name, blob, None, None, *parts.completed(name)))
+        [row], lambda _, name, blob: images.append(checked_slice(name, blob, None, None, parts.completed(name)))
     )
     return images[0]
 
@@ -76,8 +65,6 @@ class EarlyParts:
     def __init__(self, links: Callable[[int], Awaitable[PartLinks]], stores: Endpoints) -> None:
         """`links` gives those after so many, and `stores` takes whole URLs."""
         self._links, self._stores = links, stores
-        self.rooms: dict[int, Image] = {}
-        """The images that parts may be unpacked into as they come, by row."""
         self._rows = defaultdict[int, _Row](_Row)
         self._left_bytes = _MEMORY_SHARE * free_bytes()
         self._streams = asyncio.Semaphore(STREAMS // 2)
@@ -99,12 +86,11 @@ class EarlyParts:
         """Parts that come later do not change it."""
         return copy.copy(self._rows[row].parts)
 
-    async def take(self, row: int) -> Assembly:
-        """The parts of a published row, once they no longer change."""
-        async with self._rows[row].changing:
-            taken = self._rows.pop(row)
-            parts, taken.parts, taken.coming = taken.parts, Assembly(), []  # An answer may still be on its way.
-            return parts
+    def take(self, row: int) -> Assembly:
+        """The parts of a published row, which then no longer change."""
+        taken = self._rows.pop(row)
+        parts, taken.parts, taken.coming = taken.parts, Assembly(), []  # An answer may still be on its way.
+        return parts
 
     async def _follow(self, awaited: Collection[int], fetcher: Fetcher) -> None:
         after = 0
@@ -117,23 +103,15 @@ class EarlyParts:
                 for link in (link for link in links if link.row in awaited):
                     self._rows[link.row].coming.append(link)
                 by_store = defaultdict[str, list[_Row]](list)
-                for number, row in self._rows.items():
+                for row in self._rows.values():
                     if not row.is_fetching and (store := row.next_store()):
                         row.is_fetching = True
                         by_store[store].append(row)
-                    elif row.parts.can_advance and number in self.rooms and not row.changing.locked():
-                        tasks.create_task(self._unpack(number, row, awaited, fetcher))
                 for rows in by_store.values():
                     for first in range(0, len(rows), _PARTS_A_REQUEST):
                         tasks.create_task(self._fetch_all(rows[first : first + _PARTS_A_REQUEST], fetcher))
                 rest_s = _POLL_S if after or len(awaited) > 1 else _FIRST_POLL_S
                 await asyncio.sleep(0 if len(links) == PARTS_A_PAGE else rest_s)
-
-    async def _unpack(self, number: int, row: _Row, awaited: Collection[int], fetcher: Fetcher) -> None:
-        async with row.changing:
-            if number in awaited:
-                self._left_bytes += row.parts.packed_bytes
-                await row.advance(self.rooms[number], fetcher)
 
     async def _fetch_all(self, rows: list[_Row], fetcher: Fetcher) -> None:
         while self._left_bytes > 0 and (store := next(filter(None, map(_Row.next_store, rows)), "")):
@@ -156,6 +134,5 @@ class EarlyParts:
         for row in rows:
             row.failures += not parts
         for part in parts:
-            async with by_name[part.name].changing:
-                by_name[part.name].add(part)
+            by_name[part.name].add(part)
             self._left_bytes -= len(part.blob)

@@ -101,11 +101,11 @@ class Fetcher:
 
 
 def checked_slice(
-    name: str, blob: Bytes, out: Image | None = None, digest: str | None = None, base: str = "", earlier: Parts = ()
+    name: str, blob: Bytes, out: Image | None = None, digest: str | None = None, earlier: Parts = ()
 ) -> Image:
     """Like `unpack_slice`. The digest defaults to the one in the blob's name."""
     try:
-        image = unpack_slice(name, blob, out, base, earlier)
+        image = unpack_slice(name, blob, out, earlier)
     except ValueError as error:
         raise DamagedError(f"{name} has another shape than the scan's slices") from error
     if slice_digest(image) != (digest or name.rpartition(".")[2]):

@@ -63,10 +63,10 @@ class SliceReader:
         early: dict[int, Assembly] = {}
 
         def unpack(row: int, name: str, blob: Bytes) -> None:
-            checked_slice(name, blob, images[row], self._digests[row], *early.pop(row, Assembly()).completed(name))
+            checked_slice(name, blob, images[row], self._digests[row], early.pop(row, Assembly()).completed(name))
 
         async def read_the_rest(row: int) -> None:
-            early[row] = await self._early.take(row)
+            early[row] = self._early.take(row)
             self.fetcher.bases[row] = early[row].digest
             await self.fetcher.fetch([row], unpack)
 
@@ -74,10 +74,7 @@ class SliceReader:
         await all_of([*map(read_the_rest, begun), self.fetcher.fetch(images.keys() - begun, unpack)])
 
     async def fill(self, volume: Image, rows: Sequence[int], check: Callable[[ScanStatus], None], fresh: bool) -> None:
-        """`fresh` says that the volume's pages were never touched, and hold nothing.
-
-        Only such a volume takes early parts, since a caller must never be left with one in place of a slice.
-        """
+        """`fresh` says that the volume's pages were never touched, and hold nothing."""
         images, begun = dict(zip(rows, volume, strict=True)), asyncio.Event()
         async with together() as tasks:
             touching = tasks.create_task(self._touch(images, begun)) if fresh else None
@@ -94,6 +91,5 @@ class SliceReader:
         async def touch() -> None:
             while not stop.is_set() and (row := next(rows, None)) is not None:
                 await self.fetcher.in_thread(images[row].reshape(-1)[::_PAGE_PIXELS].fill, 0)
-                self._early.rooms[row] = images[row]
 
         await all_of(touch() for _ in range(self.fetcher.threads))

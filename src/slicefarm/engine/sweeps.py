@@ -208,7 +208,7 @@ class Sums:
 
     def estimate(self, index: int) -> Rounded:
         part, row = self._places[index]
-        assert isinstance(part, RunningSum), "Only whole grids have layers."
+        assert isinstance(part, RunningSum), "Only whole grids give one."
         return part.estimate(row)
 
     def flaws(self, index: int) -> Flaws:

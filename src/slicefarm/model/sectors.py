@@ -35,6 +35,8 @@ BUNDLE = 16
 """So many rows are summed side by side, as in native/sectors.h. Fewer cost more for each."""
 SECTORS_FACTOR = 1.5
 """About the bytes of a slice's sectors, over those of its whole pixels."""
+LAST_PART = 0.27
+"""What is usually left to send of a row that has early parts, as a share of its pixels' bytes."""
 
 
 def least_columns(settings: ScanSettings) -> float:

@@ -18,7 +18,6 @@ from numpy.typing import NDArray
 from slicefarm.blobs.bands import unpack_bands
 from slicefarm.blobs.heap import warm_heap
 from slicefarm.engine import RunningSum, Threads
-from slicefarm.engine.rounding import Rounded
 from slicefarm.engine.sums_memory import KeptSector
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import Usage
@@ -149,12 +148,6 @@ class Computer:
         if sums.has_strayed:
             job.has_strayed = True
         return finished
-
-    def estimate(self, job: Job[Pixels], row: int) -> Rounded:
-        """Any thread may call this, once the job has projections. It waits for a chunk that is being added."""
-        sums, index = self._place(job, row)
-        assert isinstance(sums, LocalSums), "Bundles have no layers."
-        return sums.estimate(index)
 
     def flaws(self, job: Job[Pixels], row: int) -> Flaws:
         sums, index = self._place(job, row)

@@ -9,17 +9,16 @@ import math
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Generic, NamedTuple, TypeVar
+from typing import Generic, TypeVar
 
 from slicefarm.blobs.slices import Packed
-from slicefarm.engine.estimates import FIRST_LAYER, LAST_PART, first_cut
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.engines import for_engine
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import WINDOW_S, Part, ScanNews, WorkerOrders
 from slicefarm.model.scan import FRAME_PACKING, FrameKind
-from slicefarm.model.sectors import late_flats
-from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
+from slicefarm.model.sectors import LAST_PART
+from slicefarm.model.speed import Speed
 from slicefarm.worker.grids import give_grids
 from slicefarm.worker.job import CHUNKS_AHEAD, LEAST_CHUNK_ANGLES, Job
 from slicefarm.worker.known_scan import KnownScan
@@ -41,10 +40,6 @@ _LEAST_BANDS_A_STORE, _ENOUGH_BYTES_A_STORE = 4, 1 << 18
 _LONGEST_STEP_S = 0.15
 """A more urgent job waits for at most two such steps: the one that runs, and the one queued behind it."""
 _NEARLY_IDLE, _CALIBRATING_S = 0.1, 2.0
-_CUTS_END_S = 0.9
-"""So long before the last frame, the last early layer should set out. Then it is out of that frame's way."""
-_CUTTING_PACE = 0.68
-"""Of the granted rate. A row that is cut early sends a little more at the end, but one that is not cut sends all."""
 
 
 @dataclass(frozen=True)
@@ -65,11 +60,6 @@ class ComputeChunk(Generic[Pixels]):
     frames: list[Pixels]
     is_first: bool = False
     """Of a pass over the job's frames."""
-
-
-class Cut(NamedTuple, Generic[Pixels]):
-    job: Job[Pixels]
-    row: int
 
 
 @dataclass(eq=False)
@@ -94,7 +84,7 @@ class Return(Generic[Pixels]):
     @property
     def follows_a_part(self) -> bool:
         """It is packed, and cannot be joined until that has landed."""
-        is_ahead = self.holders and self.job.in_sectors and not self.job.cutting.isdisjoint(self.rows)
+        is_ahead = self.holders and not self.job.cutting.isdisjoint(self.rows)
         return bool(is_ahead) and not self.is_awaited
 
     @property
@@ -264,7 +254,7 @@ class Conveyor(Generic[Pixels]):
                 continue
             has_room = sum(other <= place for other in unsent) < most_unsent
             for row in job.rows_to_return() if has_room or (awaited and len(unsent) < 2 * most_unsent) else ():
-                if row in awaited or (has_room and (job.in_sectors or row not in job.cutting or not self.returns)):
+                if row in awaited or has_room:
                     may_wait = job.in_sectors and job.seat_of(row) in closing
                     choices.append(((row not in awaited, place, may_wait, abs(2 * row - middle)), job, row))
         if not choices:
@@ -312,29 +302,6 @@ class Conveyor(Generic[Pixels]):
             job.told_rows -= lost
             job.started_rows -= lost
 
-    def next_cut(self, cores: int) -> Cut[Pixels] | None:
-        """A row for an early layer. A later cut leaves less to send, so each waits while the rest can still follow.
-
-        Only a worker with nothing else to do cuts, and it counts on half of its cores.
-        """
-        if self.returns or any(job.is_behind for job in self._computable()):
-            return None
-        for scan in (scan for scan in self.scans.values() if scan.windows.early and scan.left_s > _CUTS_END_S / 3):
-            jobs = [job for job in self._computable(scan) if not (job.in_sectors or job.exact_rows or scan.sweep)]
-            jobs = [job for job in jobs if not late_flats(job.settings)]
-            layer_bytes = FIRST_LAYER * scan.settings.packed_slice_bytes
-            bytes_per_s = min(_CUTTING_PACE * scan.windows.early / WINDOW_S, cores * CORE_BYTES_PER_S / 2)
-            uncut = sum(len(job.task.rows) - len(job.cut_rows) for job in jobs)
-            is_time = uncut * layer_bytes / bytes_per_s >= scan.left_s - _CUTS_END_S
-            if is_time and sum(len(job.cutting) for job in jobs) * layer_bytes < scan.windows.early:
-                far_enough = (job for job in jobs if job.projections >= (first_cut(scan.settings) or math.inf))
-                rows = (Cut(job, row) for job in far_enough for row in job.task.rows if row not in job.cut_rows)
-                if cut := min(rows, key=lambda cut: abs(2 * cut[1] - scan.settings.slices), default=None):
-                    cut[0].cut_rows.add(cut[1])
-                    cut[0].cutting.add(cut[1])
-                    return cut
-        return None
-
     def waiting_bytes(self) -> dict[str, tuple[float, float]]:
         """By scan: what could cross the link now, each way. Not frames that are kept, have no room or did not come."""
         waiting, room_bytes = dict.fromkeys(self.scans, (0.0, 0.0)), max(0, self.room_bytes())
@@ -381,9 +348,6 @@ class Conveyor(Generic[Pixels]):
         return self._settings.staging_mb * 1e6 - sum(
             (len(job.staged) + len(job.fetching)) * job.band_bytes for job in self.jobs.values()
         )
-
-    def _computable(self, scan: KnownScan | None = None) -> list[Job[Pixels]]:
-        return [job for job in self.jobs.values() if job.computable and scan in (job.scan, None)]
 
     def _may_fetch(self, scan: KnownScan) -> bool:
         return sum(job.crossing_bytes for job in self.jobs.values() if job.scan is scan) < scan.windows.fetching

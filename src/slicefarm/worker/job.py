@@ -235,7 +235,7 @@ class Job(Generic[Pixels]):
             most = _ROWS_A_JOIN if is_cut else min(_ROWS_A_JOIN, _MOST_CLOSED_BYTES // slice_bytes)
             alike = (row for row in alike if self.lot_of(row) == lot)
         else:
-            most = 1 if is_cut else slices_per_batch(slice_bytes)
+            most = slices_per_batch(slice_bytes)
         others = heapq.nsmallest(most - 1, alike, key=lambda row: abs(row - first))
         self.started_rows.update([first, *others])
         return [first, *others]

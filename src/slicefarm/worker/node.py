@@ -46,14 +46,13 @@ from slicefarm.worker.band_cache import BandCache
 from slicefarm.worker.cache_room import CacheRoom
 from slicefarm.worker.checking import Checker
 from slicefarm.worker.computing import MOST_WITH_STEPS, Computer
-from slicefarm.worker.conveyor import MOST_SENDS, RETRY_S, ComputeChunk, Conveyor, Cut, FetchChunk, Return
+from slicefarm.worker.conveyor import MOST_SENDS, RETRY_S, ComputeChunk, Conveyor, FetchChunk, Return
 from slicefarm.worker.courier import MOST_PARCELS, Courier, Parcel
 from slicefarm.worker.fetching import Fetcher, Pixels
 from slicefarm.worker.forks import Fork, forks_for
 from slicefarm.worker.hops import Hops
 from slicefarm.worker.job import Job
 from slicefarm.worker.known_scan import KnownScan
-from slicefarm.worker.layering import Layering
 from slicefarm.worker.memory import MemoryBudget, allowed_bytes
 from slicefarm.worker.outbox import Outbox
 from slicefarm.worker.own_test import OwnTest
@@ -150,7 +149,6 @@ class _Worker:
         self._returner = Returner(name, config.placement if self._behind_link else "tier", self._stores, self._usage)
         self._packers = stack.enter_context(ThreadPoolExecutor(self._cores))
         self._pairs = Pairs(stores, self._usage)
-        self._layering = Layering(self._pairs, self._computer, self._packers, self._memory.returning_bytes / 2)
         self._courier = Courier(self._pairs, self._computer.sectors)
         self._checker = Checker(stack.enter_context(ThreadPoolExecutor(1)), self._turn_to_check)
         stack.callback(self._checker.close)
@@ -201,7 +199,6 @@ class _Worker:
             of_jobs(MOST_SENDS, lambda: conveyor.next_send(time.monotonic()), self._send),
             of_jobs(MOST_SENDS, lambda: self._unchecked.popleft() if self._unchecked else None, self._tell_checked),
             of_jobs(self._cores, self._next_return, self._pack, on_threads=True),
-            of_jobs(MOST_SENDS, lambda: conveyor.next_cut(self._cores), self._cut),
             of_jobs(MOST_PARCELS, self._next_parcel, self._deliver),
             Stage(1, self._outbox.next_call, self._outbox.report),
             Stage(1, conveyor.next_search, self._search),
@@ -290,8 +287,6 @@ class _Worker:
                 if not (closed := self._computer.final_slice(job, row)):
                     return None
                 last = self._courier.last_part(job, row, closed, link_keeps_up)
-                if not last and closed.pixels:
-                    last = self._layering.last_layer(job, row, closed.pixels)
                 return last or (closed.whole(job.scan.slice_slot(row)), ())
 
         def pack_all() -> dict[int, tuple[Packed, tuple[str, ...]] | None]:
@@ -325,11 +320,6 @@ class _Worker:
             yield
         finally:
             timer.cancel()
-
-    async def _cut(self, cut: Cut[Pixels]) -> None:
-        layer = await self._layering.cut(*cut)
-        cut.job.cutting.remove(cut.row)
-        self._parts += [layer] if layer else []
 
     def _next_return(self) -> Return[Pixels] | None:
         held_bytes = sum(each.job.scan.settings.slice_bytes for each in self._conveyor.returns if not each.slices)

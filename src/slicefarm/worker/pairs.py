@@ -1,4 +1,4 @@
-"""Sending parts of any form to the two stores that keep a row's drafts. Either may be asked, and tells the other."""
+"""Sending parts to the two stores that keep a row's drafts. Either may be asked, and tells the other."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Collection, Sequence

@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 
 from slicefarm.blobs.slices import Packed, pack_slice, slice_digest
 from slicefarm.engine import Threads
-from slicefarm.engine.rounding import Rounded
 from slicefarm.engine.sums_memory import KeptSector
 from slicefarm.engine.sweeps import Sums
 from slicefarm.model.recipe import Flaws, Sweep
@@ -35,8 +34,6 @@ class Finished(NamedTuple):
     """If it has chunks."""
     whole: Callable[[str], Packed]
     """Packs its pixels for a slot."""
-    pixels: Rounded | None = None
-    """If they are in this process."""
 
 
 class LocalSums:
@@ -70,13 +67,10 @@ class LocalSums:
             return None
         image, step = closed.final
         digest = slice_digest(image) if closed.chunks else ""
-        return Finished(closed.chunks, digest, partial(pack_slice, image=image, step=step), closed.final)
+        return Finished(closed.chunks, digest, partial(pack_slice, image=image, step=step))
 
     def preview(self, index: int, center: float | None) -> tuple[NDArray[np.float32], int]:
         return self._sums.preview(index, center)
-
-    def estimate(self, index: int) -> Rounded:
-        return self._sums.estimate(index)
 
     def flaws(self, index: int) -> Flaws:
         return self._sums.flaws(index)

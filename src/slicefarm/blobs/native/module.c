@@ -270,12 +270,11 @@ static void *new_scratch(const Strip *strip) {
 
 static PyObject *pack_strip(PyObject *module, PyObject *arguments) {
     Strip strip;
-    Py_buffer pixels, estimate, spans, planes;
-    if (!PyArg_ParseTuple(arguments, "O&y*y*w*w*", to_strip, &strip, &pixels, &estimate, &spans, &planes)) return NULL;
-    strip.estimate = estimate.len ? estimate.buf : NULL;
+    Py_buffer pixels, spans, planes;
+    if (!PyArg_ParseTuple(arguments, "O&y*w*w*", to_strip, &strip, &pixels, &spans, &planes)) return NULL;
     size_t count = strip.rows * strip.columns;
     const bool fits = holds(&pixels, count, sizeof(float)) && holds(&spans, 2 * strip.rows, sizeof(uint16_t)) &&
-                      holds(&planes, MOST_PLANES * count, 1) && (!estimate.len || holds(&estimate, count, sizeof(float)));
+                      holds(&planes, MOST_PLANES * count, 1);
     void *scratch = fits ? new_scratch(&strip) : NULL;
     int used = 0;
     if (scratch) {
@@ -285,7 +284,7 @@ static PyObject *pack_strip(PyObject *module, PyObject *arguments) {
         require(used, "The pixels are not multiples of the step");
     }
     PyMem_Free(scratch);
-    PyBuffer_Release(&pixels), PyBuffer_Release(&estimate), PyBuffer_Release(&spans), PyBuffer_Release(&planes);
+    PyBuffer_Release(&pixels), PyBuffer_Release(&spans), PyBuffer_Release(&planes);
     return used ? Py_BuildValue("in", used, (Py_ssize_t)count) : NULL;
 }
 
@@ -295,7 +294,7 @@ static PyObject *unpack_strip(PyObject *module, PyObject *arguments) {
     int swapped, has_estimate;
     if (!PyArg_ParseTuple(arguments, "O&w*pw*p", to_strip, &strip, &packed, &swapped, &pixels, &has_estimate))
         return NULL;
-    strip.estimate = has_estimate ? pixels.buf : NULL;
+    strip.on_estimate = has_estimate;
     void *scratch = holds(&pixels, strip.rows * strip.columns, sizeof(float)) ? new_scratch(&strip) : NULL;
     bool fine = false;
     if (scratch) {

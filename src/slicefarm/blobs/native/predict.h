@@ -46,8 +46,6 @@ TARGET static int NAMED(pack)(const Strip *shared, const float *pixels, uint16_t
                 wrong |= bits_of((float)(int32_t)steps[x] * strip.step) ^ bits_of(pixels[x]);
             }
             if (wrong) return 0; /* Unpacking would give other bits. */
-            if (strip.estimate)
-                for (ptrdiff_t x = 0; x < columns; x++) steps[x] -= in_steps(strip.estimate[row * columns + x], strip.step);
             ptrdiff_t first = 0, stop = columns;
             while (stop && !steps[stop - 1]) stop--;
             while (first < stop && !steps[first]) first++;
@@ -56,7 +54,6 @@ TARGET static int NAMED(pack)(const Strip *shared, const float *pixels, uint16_t
         }
         for (ptrdiff_t x = start / LANES * LANES; x < end; x += LANES) {
             prefetch(pixels + x, columns, PIECE);
-            if (strip.estimate) prefetch(strip.estimate + bottom * columns + x, columns, PIECE);
             NAMED(subtract)(&strip, lines, x, residuals, stride);
         }
         for (size_t row = top; row < bottom; row++) {
@@ -146,7 +143,7 @@ TARGET static void NAMED(unpack)(const Strip *shared, const uint8_t *packed, siz
         }
         for (size_t lane = 0; lane < rows; lane++, pixels += columns) {
             const uint32_t *restrict steps = lines + lane * (times + LAG);
-            if (strip.estimate)
+            if (strip.on_estimate)
                 for (ptrdiff_t x = 0; x < columns; x++)
                     pixels[x] = (float)(int32_t)(steps[x] + in_steps(pixels[x], strip.step)) * strip.step;
             else

@@ -2,7 +2,7 @@
  *
  * A pixel is predicted from the REACH pixels to its left, and from those up to REACH to each side in the REACH rows above.
  * Pixels outside the strip count as 0. The arithmetic is in 32-bit integers that wrap, so any weights are lossless.
- * If the strip lies on an estimate, the estimate's nearest whole steps are first taken from every pixel.
+ * If the strip lies on an estimate, the estimate's nearest whole steps were first taken from every pixel.
  *
  *     spans:  for each row, its first pixel that is not 0 and the one after its last. Only those have residuals.
  *     planes: the residuals' lowest bytes, then their next bytes, and so on. The sign is the lowest bit.
@@ -21,7 +21,7 @@ typedef struct {
     float step;
     unsigned weight_bits;      /* Those after the binary point. */
     uint32_t weights[WEIGHTS]; /* In reading order. */
-    const float *estimate;     /* Or NULL. For unpacking, it must be where the pixels go. */
+    bool on_estimate;          /* Only for unpacking. It must be where the pixels go. */
 } Strip;
 
 /* The scratch memory of both functions, which must be zeros. */

@@ -8,7 +8,6 @@ from itertools import accumulate
 from slicefarm.coordinator.core.fleet import Worker
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.engine.estimates import first_cut
 from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.scan import FRAME_PACKING, ScanSettings
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
@@ -19,7 +18,7 @@ _BAND_S, _SLICE_S = 10e-6, 300e-6
 """What one takes a worker, however small it is."""
 _SPARE_ADDING, _SPARE_FETCHING, _SPARE_RETURNING = 2, 1.25, 4
 """A team is planned as if each took this many times as long, since machines and paths differ that much."""
-_WORTH_PARTS_S, _WORTH_PARTS_A_SLICE_S, _LATEST_FIRST_CUT = 1.0, 0.0005, 0.9
+_WORTH_PARTS_S, _WORTH_PARTS_A_SLICE_S = 0.25, 0.0005
 _PARTED_TAIL = 0.45
 """Of the time that whole slices take on the link."""
 SAMPLED_SPEEDS = 8
@@ -87,20 +86,12 @@ def fitting_rows(scan: Queued, memory_bytes: float) -> int:
 def goes_in_parts(scan: Scan, returning_bytes_per_s: float) -> bool:
     """Whether sending parts before its last frame would shorten its tail by enough to be worth the work."""
     settings, slice_s = scan.settings, scan.settings.packed_slice_bytes / returning_bytes_per_s
-    worth_s = _WORTH_PARTS_S / (4 if scan.in_sectors else 1)  # Sectors also save the packing of pixels.
-    if scan.in_sectors and scan.parts.have_room is False:
+    if not scan.in_sectors or scan.parts.have_room is False or scan.is_cold:
         return False
-    if scan.placing and scan.in_sectors:  # A series is short of cores, and packing pixels is a third of its work.
-        return not scan.is_cold
-    if slice_s < _WORTH_PARTS_A_SLICE_S or settings.slices * slice_s < worth_s:
-        return False
-    if scan.in_sectors:  # Its last sectors can go while its centre is searched for.
-        return bool(scan.unsaved or scan.parts.in_order) and not scan.is_cold
-    return (
-        bool(scan.unsaved)
-        and not (scan.is_cold or scan.placing)  # A series leaves its workers no idle time for estimates.
-        and (first_cut(settings) or math.inf) < _LATEST_FIRST_CUT * settings.angles
-    )
+    if scan.placing:  # A series is short of cores, and packing pixels is a third of its work.
+        return True
+    is_worth_it = slice_s >= _WORTH_PARTS_A_SLICE_S and settings.slices * slice_s >= _WORTH_PARTS_S
+    return is_worth_it and bool(scan.unsaved or scan.parts.in_order)  # Its last ones can go during the search.
 
 
 def fewest_shares(

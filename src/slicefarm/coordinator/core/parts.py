@@ -27,6 +27,6 @@ class Parts:
         return list(self._by_row.get(row, {}).values())
 
     def to_resume(self, rows: Iterable[int], stores: Container[str]) -> list[Part]:
-        """Where a worker can go on, on these stores. Layers are not among them, since no two workers cut the same."""
+        """Where a worker can go on, on these stores. The layers of an earlier release are no use to it."""
         last = [self._last[row] for row in rows if row in self._last] if self._last else []
         return [replace(it, holders=kept) for it in last if (kept := tuple(s for s in it.holders if s in stores))]

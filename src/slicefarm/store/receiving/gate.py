@@ -252,7 +252,7 @@ class Gate:
                     self._yielding.setdefault(turn.scan_id, deque()).append(turn)
         if self._yielding:
             self._begin_those_due()
-        # Early layers take only what is spare, so their wait shows no shortage.
+        # Early parts take only what is spare, so their wait shows no shortage.
         is_holding_back = any(priority < Priority.EARLY for priority, _ in self._queues)
         self._tally.held_back.set_running(is_holding_back or bool(self._passed_over))
         self._admit_steps()

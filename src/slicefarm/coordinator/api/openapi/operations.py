@@ -126,8 +126,8 @@ PARAMETERS: dict[str, tuple[Any, str]] = {
     "Slicefarm-Angles": (str, "With `measured_angles`: each projection's in degrees, with commas between them"),
     "Slicefarm-Sizes": (_Numbers, "For several packed frames: the bytes of each"),
     "Slicefarm-Digests": (str, "For `slicefarm-rows`: each frame's, with commas between them"),
-    "Slicefarm-Base": (str, "The digest of a layer that the reader has already"),
-    "Slicefarm-Blobs": (str, "Further layers that may come with this one"),
+    "Slicefarm-Base": (str, "The digest of a part that the reader has already"),
+    "Slicefarm-Blobs": (str, "Further parts that may come with this one"),
 }
 
 ERRORS = {
@@ -236,7 +236,7 @@ OPERATIONS = [
         "get_publications", f"GET {_S}/publications", "Final slices, each once", Publications, _GONE, query="after"
     ),
     Operation(
-        "get_layers", f"GET {_S}/layers", "Early layers of slices, never final", PartLinks, _GONE, query="after row"
+        "get_layers", f"GET {_S}/layers", "Early parts of slices, never final", PartLinks, _GONE, query="after row"
     ),
     Operation(
         "get_region",

@@ -27,10 +27,10 @@ from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.leases.pacing import FORGET_S, IN_VAIN_S, Pace
 from slicefarm.coordinator.core.leases.windows import FULL
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.engine.estimates import LAST_PART
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.workers import WINDOW_S
 from slicefarm.model.scan import FRAME_PACKING, USUAL_DEADLINE_S
+from slicefarm.model.sectors import LAST_PART
 from slicefarm.model.speed import Speed
 
 _SLOWER, _SLOWER_AT_RISK = 3.0, 1.25

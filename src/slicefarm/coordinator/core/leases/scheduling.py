@@ -35,9 +35,8 @@ from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.leases.rows import WaitingRows
 from slicefarm.coordinator.core.queued import Containing
 from slicefarm.coordinator.core.scan import Scan
-from slicefarm.engine.estimates import LAST_PART
 from slicefarm.model.messages.work import Task
-from slicefarm.model.sectors import BUNDLE
+from slicefarm.model.sectors import BUNDLE, LAST_PART
 from slicefarm.model.speed import Speed
 
 _KEEPING_UP = 0.8

@@ -24,7 +24,7 @@ from slicefarm.model.speed import CORE_BYTES_PER_S
 
 FULL = 0.8
 """Below this share of its rate something else is slow, and later scans may each keep one transfer a worker going."""
-_CUTTING_LEAD, _CATCHING_UP = 1.25, 4
+_CATCHING_UP = 4
 _MOST_WINDOWS = 3
 _ENDING_S = 1.5
 """From then on a scan's sectors follow each other faster than its workers report."""
@@ -124,8 +124,8 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack, reserved_by
             left_bytes[back] -= kept_bytes[scan]
     for place, (scan, kept) in enumerate(kept_bytes.items()):
         spare_bytes = kept + (0 if fleet.meters.stores_are_busy else left_bytes[back])
-        needed_bytes = early_bytes[scan.id] if scan.in_sectors else _due_bytes(scan, _slices_bytes(scan))
-        if scan.in_sectors and scan.arrival.flowing and scan.arrival.left_s < _ENDING_S and not scan.placing:
+        needed_bytes: float = early_bytes[scan.id]
+        if scan.arrival.flowing and scan.arrival.left_s < _ENDING_S and not scan.placing:
             needed_bytes = spare_bytes
         # Only the first is given room that it may not use, or all their next sectors could set out at once.
         taken_bytes = min(spare_bytes, max(needed_bytes, bool(place) * spare_bytes / (len(kept_bytes) - place)))
@@ -137,26 +137,20 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack, reserved_by
 
 
 def _sending_parts(scans: Sequence[Scan], fleet: Fleet, reserved_bytes: float) -> set[Scan]:
-    """Those in sectors, and those that end soon enough to be cutting layers.
+    """Busy stores take only the first scan's sectors, once those have begun.
 
-    Busy stores take only the first scan's sectors, once those have begun. They must write them in any case, and
-    later scans may be what keeps them busy.
+    They must write them in any case, and later scans may be what keeps them busy.
     """
     rate = fleet.transfer_rates()[1]
     link_rate = max(rate, fleet.meters.returning.rate)  # If only the disks are short, parts would delay frames.
     if fleet.meters.stores_are_busy:
-        scans = [scan for scan in scans[:1] if scan.in_sectors and scan.parts.in_order]
-    parted = [scan for scan in scans if goes_in_parts(scan, link_rate)]
+        scans = [scan for scan in scans[:1] if scan.parts.in_order]
+    parted = {scan for scan in scans if goes_in_parts(scan, link_rate)}
     if not parted or (fleet.room_bytes(spare=False) or 0) < reserved_bytes + _UNSEEN_S * rate:
         return set()
-    all_s = sum(map(_slices_bytes, parted)) / rate
-    return {scan for scan in parted if scan.in_sectors or scan.arrival.left_s < _CUTTING_LEAD * all_s + WINDOW_S}
+    return parted
 
 
 def _due_bytes(scan: Scan, unsent_bytes: float) -> float:
     """Of one window, for these to cross well before the scan's last frame."""
     return unsent_bytes * WINDOW_S / max(WINDOW_S, scan.arrival.left_s / _CATCHING_UP)
-
-
-def _slices_bytes(scan: Scan) -> float:
-    return scan.settings.slices * scan.settings.packed_slice_bytes

@@ -38,8 +38,9 @@ def is_earlier(engine: str) -> bool:
 
 
 def as_accepted(engine: str, settings: ScanSettings) -> ScanSettings:
-    """An earlier engine does not round by the noise, so the recipe says how it does, and re-runs keep that."""
-    return replace(settings, tolerance=settings.rms_tolerance) if is_earlier(engine) else settings
+    """No engine up to 0.10.0's rounds by the noise, so the recipe says how it does, and re-runs keep that."""
+    is_as_in_10 = issubclass(_CLASSES.get(version_in(engine), ScanSettings), AsIn10)
+    return replace(settings, tolerance=settings.rms_tolerance) if is_as_in_10 else settings
 
 
 def for_engine(engine: str, settings: ScanSettings) -> ScanSettings:

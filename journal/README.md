@@ -94,6 +94,7 @@ describe it as it is.
 - [returning-early](returning-early.md): Returning results before the scan ends to finishers, which was not adopted.
 - [sectors](sectors.md): Returning finished cells of the spectrum during the scan, and correcting them late.
 - [late-scans](late-scans.md): Phase retrieval, full turns, few angles and the exact pass, before the closing flats and the centre.
+- [rounding-by-the-noise](rounding-by-the-noise.md): Halving the slices, one bound for rounding and late corrections, and the noise in the flats' change.
 - [engine-cpu](engine-cpu.md): The engine's roofline, and what each change gained.
 - [parts](parts.md): Batches of parts, drafts that outlast a restart, and where the tail of an ordinary scan goes.
 - [sectors-at-full-size](sectors-at-full-size.md): Whether the scaled tails hold on 64 machines.

@@ -26,6 +26,7 @@ class Peers(Stores):
     def __init__(self, cluster):
         super().__init__(None, cluster, "tier")
         self.kept, self.takes_s, self.refuse, self.handshake = [], 0, False, SimpleNamespace(version=SECOND_RECEIPTS)
+        self.mark_takes_s = 0
 
     async def keep_receipts(self, store, receipts):
         await asyncio.sleep(self.takes_s)
@@ -39,10 +40,13 @@ async def store(tmp_path, monkeypatch):
     async def commit(commit):
         return Saved(commit.records, set())
 
+    async def keep_mark():
+        await asyncio.sleep(peers.mark_takes_s)
+
     monkeypatch.chdir(tmp_path)
     peers = Peers(cluster := config())
     (tmp_path / (node := cluster.stores[0]).data_dir).mkdir(parents=True)
-    receipts = Receipts(node, CopyWriter(node, None, peers, no_drains(), SimpleNamespace()), peers, commit)
+    receipts = Receipts(node, CopyWriter(node, None, peers, no_drains(), SimpleNamespace()), peers, commit, keep_mark)
     running = asyncio.create_task(receipts.run())
     yield receipts, peers
     running.cancel()
@@ -55,6 +59,23 @@ async def test_a_frame_waits_for_slow_receipts(store):
         await receipts.commit(FRAME)
         assert peers.kept == [RECEIPT] * count and receipts.among({RECEIPT})
     assert time.monotonic() - began_s >= 6
+
+
+@pytest.mark.parametrize(("receipts_s", "mark_s"), [(3, 2), (2, 3)])
+async def test_a_frame_waits_for_its_receipts_and_the_mark_side_by_side(store, receipts_s, mark_s):
+    receipts, peers = store
+    peers.takes_s, peers.mark_takes_s, began_s = receipts_s, mark_s, time.monotonic()
+    await receipts.commit(FRAME)
+    assert 3 <= time.monotonic() - began_s < 3.5
+
+
+async def test_receipts_do_not_wait_for_earlier_ones(store):
+    receipts, peers = store
+    peers.takes_s, began_s = 0.1, time.monotonic()
+    earlier = asyncio.create_task(receipts.commit(FRAME))
+    await asyncio.sleep(0.01)
+    await asyncio.gather(earlier, receipts.commit(FRAME))
+    assert time.monotonic() - began_s < 0.15
 
 
 async def test_a_frame_whose_receipt_is_on_one_machine_is_refused_until_it_is_sent_again(store):

@@ -156,12 +156,17 @@ class Ledger:
 
         A retry may find the first attempt's own entries, and an attempt that was given up may still land.
         Here `may_wait_s` counts towards the pause in which the ledger gathers the next additions.
+        Unlike other writes, it may be confirmed to anyone only after `keep_mark`.
         """
         applied = await self._apply(Txn(expect=dict(expect), add=entries, claim=dict(claim), at=dict(at)), may_wait_s)
         if applied.rival is not None and applied.rival < len(self._urls) and time.monotonic() > self._stays_until:
             self._member, self._stays_until = self._urls[applied.rival], time.monotonic() + _FOLLOW_EVERY_S
         self.gathers_s = applied.gathers_s
         return applied.taken if applied.succeeded else None
+
+    async def keep_mark(self) -> None:
+        """For the writes so far. Nothing else could show that a revert has lost them."""
+        await self._mark_file.keep(self._mark_file.mark.stamp)
 
     async def read_prefix(self, prefix: str, start: str = "", may_wait_s: float = 0) -> dict[str, bytes]:
         """Sees every write that ended before the call. Each page is one transaction; the whole is not a snapshot."""
@@ -275,8 +280,8 @@ class Ledger:
                 mark.seen = max(mark.seen, reply.seen)
                 self._note_standing(is_stranger=False)
                 self._served_at = time.monotonic()
-                if txn.add or txn.delete_prefixes or txn.put.keys() - {LEADER_KEY}:
-                    await self._mark_file.keep(reply.stamp)  # Nothing else could show that a revert has lost it.
+                if txn.delete_prefixes or txn.put.keys() - {LEADER_KEY}:
+                    await self.keep_mark()
                 return reply
             if isinstance(reply, Admitted):
                 failure = f"This node's disk is slow to save its {MARK_FILE!r}."

@@ -95,7 +95,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
             stores, committer = Stores(session, config, node.zone), Committer(ledger, outbox, config.membership)
             disk.version = lambda: stores.handshake.version
             writer = CopyWriter(node, disk, stores, Drains(ledger.transact, config.membership.change), write_pool)
-            receipts = Receipts(node, writer, stores, committer.commit)
+            receipts = Receipts(node, writer, stores, committer.commit, ledger.keep_mark)
             tell = partial(tell_pending, node.name, writer.recent, outbox)
             intake = Intake(config, node, stores, ledger, writer, receipts.commit, Meter(free), cores_of(node), tell)
             parts = PartService(node.name, disk, writer, intake.receiver, stores)

@@ -7,8 +7,9 @@ ledger is then lost, only a receipt tells which had won. Audits soon drop such r
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from pathlib import Path
+from typing import Any
 
 from aiohttp import web
 
@@ -24,6 +25,7 @@ from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
 from slicefarm.net.loops import run_together
 from slicefarm.net.server import message_response, read_message
+from slicefarm.net.tasks import all_of
 from slicefarm.store.saving.commits import Commit, Saved
 from slicefarm.store.saving.copies import CopyWriter
 
@@ -32,11 +34,17 @@ _FILE_BYTES = 4 << 20
 
 class Receipts:
     def __init__(
-        self, node: StoreNode, writer: CopyWriter, stores: Stores, commit: Callable[[Commit], Awaitable[Saved]]
+        self,
+        node: StoreNode,
+        writer: CopyWriter,
+        stores: Stores,
+        commit: Callable[[Commit], Awaitable[Saved]],
+        keep_mark: Callable[[], Coroutine[Any, Any, None]],
     ) -> None:
+        self._keep_mark = keep_mark
         self._name, self._writer, self._stores, self._commit = node.name, writer, stores, commit
         self._path, self._older = Path(node.data_dir, "receipts"), Path(node.data_dir, "receipts.old")
-        self._saves, self._appends = Batcher(self._save_all), Batcher(self._append_all)
+        self._saves, self._appends = Batcher(self._save_all, overtake_after_s=0), Batcher(self._append_all)
         self._complaints = Complaints(logging.getLogger(__name__))
         self._hedger = Hedger(is_down=writer.suspects)  # What it learns has no say in where frames go.
 
@@ -44,14 +52,14 @@ class Receipts:
         return [web.post("/receipts", self._look_up), web.post("/second-receipts", self._keep_for_peer)]
 
     async def commit(self, commit: Commit) -> Saved:
-        """Raises a 503 if the receipts are not saved. The frames are, so a resend has only those left to do."""
+        """Raises a 503 unless the receipts and the mark are saved. A resend has only those left to do."""
         saved = await self._commit(commit)
         each = [receipt_of(commit.scan_id, slot, it.digest, it.angle_deg) for slot, it in saved.records.items()]
         if commit.is_offer and saved.acquisition:  # Whoever has won, this store lists no more of its frames.
             each.append(binding_receipt(outer_id(commit.scan_id), saved.acquisition))
         if each:
             peer = min({*next(iter(commit.records.values())).holders} - {self._name})
-            await self._saves.submit((b"".join(each), peer))
+            await all_of([self._saves.submit((b"".join(each), peer)), self._keep_mark()])
         return saved
 
     async def run(self) -> None:

@@ -50,6 +50,23 @@ A worker now spreads each round of its rows over half a second, and over less as
 So bursts are not the cause, or not the only one. Sectors add three quarters to the bytes that the stores write, and the reader's early reads begin at the same time. What each step then waits for, a core or the interpreter's lock, was not found.
 A run without the reader, and the threads' times in the run queue, would tell. The reader still ends 1.9 to 3.0 s after the tail, and that was not traced at this size either.
 
+## The record's steps
+
+After the ledger's answer, a store synced its mark, and only then its receipts on two machines. Receipts also waited for earlier ones. In the simulator, seven stores with syncs of 25 ms took 100 small frames a second. Each figure is of four seeds.
+
+| Change | Median acknowledgement, ms |
+|---|---|
+| None | 173 to 188 |
+| The mark is synced beside the receipts, and holds up no later call to the ledger | 158 to 180 |
+| Receipts also do not wait for earlier ones | 137 to 145 |
+
+The p99 stayed at 0.85 to 1.0 s, and the p90 was no better. One simulated sync in a hundred takes 0.75 s, and a mark cannot go to another disk. Only the sender's second attempt helps there.
+
+| What lost | Finding |
+|---|---|
+| A slow write counts towards the ledger's pause | With Raft writes of 30 ms, the median rose from 0.29 s to 0.36. Without the pause, the stores that were just answered probably miss the next write |
+| `fdatasync` for the mark, with no truncation | 1.9 ms either way on ext4, beside direct writes |
+
 ## Small requests
 
 [Convoys](bulk-path.md#the-third-pass) took only requests whose heads were equal but for the frame's number. The length, the angle and the digest may now differ too.

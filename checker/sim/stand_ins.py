@@ -36,13 +36,13 @@ def install() -> None:
 
 
 def _install_in_net() -> None:
-    from slicefarm.net import _native, cpus, memory_limit, threads
+    from slicefarm.net import _native, control_groups, cpus, threads
 
     assert (_native.FULL, _native.ENDED) == (sockets.FULL, sockets.ENDED)
     replace(_native, receive=sockets.receive, send=sockets.send)
     replace(cpus, machine_boot=lambda: f"{kernel.process.machine.name} {kernel.process.machine.boots}".encode())
     replace(cpus, own_cpus=cpus.own_cpus.__wrapped__)
-    replace(memory_limit, _control_group_files=lambda *_: iter(()))
+    replace(control_groups, texts=lambda *_: iter(()))
     replace(threads, is_calm=lambda: kernel.process.pace() < 0.5)
 
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import os
 import tempfile
 import time
 from dataclasses import dataclass
@@ -21,6 +20,7 @@ from slicefarm.detector.schedule import Share, last_due_s, schedule
 from slicefarm.detector.stream import stream
 from slicefarm.local.cluster import LocalPlan, local_cluster
 from slicefarm.model.errors import Problem
+from slicefarm.net.cpus import usable_cores
 from slicefarm.net.event_loop import run_loop
 from slicefarm.sources.output import require_replaceable, whole_file
 from slicefarm.sources.source import Source, read_frame
@@ -98,7 +98,7 @@ async def _preview(client: AsyncClient, row: int) -> Preview | None:
 
 
 def _check(volume: NDArray[np.float32], source: Source) -> None:
-    with engine.Threads(len(os.sched_getaffinity(0))) as threads:
+    with engine.Threads(usable_cores()) as threads:
         for row, expected in enumerate(engine.reconstruct(source.settings, source.read_band, threads)):
             if volume[row].tobytes() != expected.tobytes():
                 raise Problem(500, "wrong_slice", f"Slice {row} differs from the reference. This is a bug.")

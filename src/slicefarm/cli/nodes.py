@@ -23,6 +23,7 @@ from slicefarm.local.plan import LocalPlan, stores_for, workers_for
 from slicefarm.model.config import ClusterConfig, Placement, WorkerSettings, load_config, node_named
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.roles import Role
+from slicefarm.net.cpus import usable_cores
 from slicefarm.net.event_loop import keep_collecting_garbage, keep_trimming, map_large_buffers, run_loop
 from slicefarm.net.keys import for_role
 
@@ -54,7 +55,7 @@ def up(
     from slicefarm.local.processes import adopt_orphans
     from slicefarm.net.memory_limit import total_bytes
 
-    cores, memory_bytes = len(os.sched_getaffinity(0)), total_bytes()
+    cores, memory_bytes = usable_cores(), total_bytes()
     plan = LocalPlan(
         workers=workers_for(cores, memory_bytes, worker_cores) if workers is None else workers,
         tier_workers=tier_workers,

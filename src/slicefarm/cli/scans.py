@@ -18,6 +18,7 @@ from slicefarm.model.errors import invalid
 from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.paths import is_file
 from slicefarm.model.scan import MAX_ANGLES, FrameKind, ScanSettings
+from slicefarm.net.cpus import usable_cores
 
 if TYPE_CHECKING:
     from slicefarm.client import AsyncClient, Reuse
@@ -170,7 +171,7 @@ def reconstruct(
         recipe |= {} if "." in listed[0] else {listed[0]: listed[1][0]}
     with (
         Guard(file, Choices(**recipe, **flags, metadata=metadata), by_bands=True) as guard,
-        engine.Threads(len(os.sched_getaffinity(0)) if threads is None else threads) as pool,
+        engine.Threads(usable_cores() if threads is None else threads) as pool,
     ):
         # A file that only records its windows is swept in the volume that gives it its centre.
         scan = guard.source if sweep is None or flags.get("window") else guard.source.volume(0)

@@ -28,7 +28,7 @@ from slicefarm.net.handshake import Handshake
 from slicefarm.net.keys import keys_of
 from slicefarm.net.loops import run_together
 from slicefarm.net.rpc import RPC_PATH, serve_rpc
-from slicefarm.net.server import ROLE, decode, message_response, read_message, serving
+from slicefarm.net.server import ROLE, decode, health_route, message_response, read_message, serving
 
 _GATHER_S = 0.01
 """While frames come quickly, writes to etcd are at least so far apart. Each costs it about 12 ms of CPU."""
@@ -87,8 +87,12 @@ async def serve_ledger(config: ClusterConfig, node: LedgerNode, back_end: Served
     async def backup(_: web.Request) -> web.Response:
         return message_response(await back_end.backup())
 
+    async def health(request: web.Request) -> web.StreamResponse:
+        found = await back_end.status()
+        return await health_route(lambda: found.serving and found.commits and not found.catching_up).handler(request)
+
     routes = [web.get(RPC_PATH, rpc), web.post("/txn", txn), web.post("/status", status), *back_end.routes()]
-    routes.append(web.post(BACKUP_PATH, backup))
+    routes += [web.post(BACKUP_PATH, backup), web.get("/healthz", health)]
     # The port is taken first, so that a second copy of this node stops before it touches the disk.
     async with serving(node, keys_of(config, node), routes, 2 * MAX_BYTES, handshake=handshake):
         with claim_folder(folder := Path(node.data_dir)):

@@ -4,7 +4,6 @@ import contextlib
 import itertools
 import logging
 import math
-import os
 import tempfile
 import uuid
 from collections.abc import Callable, Iterable, Iterator
@@ -44,6 +43,7 @@ from slicefarm.model.report import Report
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import with_found_center
 from slicefarm.model.steps import engine_with
+from slicefarm.net.cpus import usable_cores
 from slicefarm.sources.files import FileScan
 from slicefarm.sources.files.choices import choices_of
 from slicefarm.sources.files.comparison import Guard
@@ -70,7 +70,7 @@ def reconstruct(
     raise_open_file_limit()
     with (
         Guard(Path(path), choices := choices_of(settings), by_bands=True) as guard,
-        engine.Threads(len(os.sched_getaffinity(0)) if threads is None else threads) as pool,
+        engine.Threads(usable_cores() if threads is None else threads) as pool,
     ):
         first = guard.source.volume(0).settings
         if not isinstance(rows, slice) or (chosen := range(first.rows)[rows]).step != 1 or not chosen:

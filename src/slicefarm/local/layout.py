@@ -1,6 +1,5 @@
 """Turns a plan, and the configuration that a folder had before, into the configuration to run with."""
 
-import os
 import secrets
 from pathlib import Path
 from typing import Any
@@ -14,6 +13,7 @@ from slicefarm.local.plan import LocalPlan
 from slicefarm.local.ports import Ports
 from slicefarm.model.config import ClusterConfig, LedgerNode, Node, Placement, StoreNode, WorkerSettings
 from slicefarm.model.errors import invalid
+from slicefarm.net.cpus import usable_cores
 
 
 def lay_out(directory: Path, plan: LocalPlan, previous: ClusterConfig | None, ports: Ports) -> ClusterConfig:
@@ -39,7 +39,7 @@ def lay_out(directory: Path, plan: LocalPlan, previous: ClusterConfig | None, po
         ledgers = [LedgerNode(**place("ledger-0"))]
     coordinators = [Node(**place(name)) for name in numbered("coordinator", plan.coordinators)]
     homes = _store_homes(plan)
-    store_cores = plan.store_cores or max(1, len(os.sched_getaffinity(0)) // len(homes))
+    store_cores = plan.store_cores or max(1, usable_cores() // len(homes))
     shared: dict[str, Any] = {"disk_share": 1 / len(homes), "cores": store_cores, "view_cache_mb": plan.view_cache_mb}
     stores = [StoreNode(**place(name), machine=machine, zone=zone, **shared) for name, (machine, zone) in homes.items()]
     relayed = [*ledgers, *coordinators, *stores] if plan.link_mb_s else []
@@ -87,7 +87,7 @@ def _worker_settings(plan: LocalPlan) -> WorkerSettings:
     settings = plan.worker_settings or WorkerSettings(staging_mb=min(WorkerSettings().staging_mb, round(share_mb / 8)))
     return msgspec.structs.replace(
         settings,
-        cores=plan.worker_cores or settings.cores or max(1, len(os.sched_getaffinity(0)) // plan.workers),
+        cores=plan.worker_cores or settings.cores or max(1, usable_cores() // plan.workers),
         memory_mb=settings.memory_mb or round(share_mb / 2),
         limit_share=0.5 / plan.workers,  # The other nodes are in the same container.
         reserve_mb=settings.reserve_mb or 0,  # The machine is shared with everything else, and scans on it are small.

@@ -1,12 +1,13 @@
 """How much memory a process may take before it is killed or throttled."""
 
-import itertools
 import math
 import resource
 from collections.abc import Iterator
-from pathlib import Path, PurePosixPath
+from pathlib import Path
 
 import psutil
+
+from slicefarm.net import control_groups
 
 
 def total_bytes() -> int:
@@ -32,26 +33,12 @@ def allowed_bytes(root: Path = Path("/"), share: float = 1) -> float:
 
 def oom_kills(root: Path = Path("/")) -> int:
     """How many processes of this one's control group the kernel has killed for lack of memory."""
-    own = next(_control_group_files(root, ["memory.oom_control"], ["memory.events.local", "memory.events"]), "")
+    own = next(
+        control_groups.texts(root, "memory", ["memory.oom_control"], ["memory.events.local", "memory.events"]), ""
+    )
     return int(dict(line.split() for line in own.splitlines()).get("oom_kill", 0))
 
 
 def _control_group_limits(root: Path) -> Iterator[int]:
-    limits = _control_group_files(root, ["memory.limit_in_bytes"], ["memory.max", "memory.high"])
+    limits = control_groups.texts(root, "memory", ["memory.limit_in_bytes"], ["memory.max", "memory.high"])
     return (int(limit) for limit in limits if limit != "max")
-
-
-def _control_group_files(root: Path, in_v1: list[str], in_v2: list[str]) -> Iterator[str]:
-    """Of its own group and every one above it. A container sees only the upper part of that path."""
-    for line in (root / "proc/self/cgroup").read_text().splitlines():
-        _, controllers, group = line.split(":", 2)
-        if controllers and "memory" not in controllers.split(","):
-            continue
-        mount, names = ("memory", in_v1) if controllers else ("", in_v2)
-        own = PurePosixPath(group).relative_to("/")
-        for folder, name in itertools.product((own, *own.parents), names):
-            try:
-                text = (root / "sys/fs/cgroup" / mount / folder / name).read_text().strip()
-            except FileNotFoundError:
-                continue
-            yield text

@@ -80,7 +80,8 @@ async def serving(
         answer_handshake(request, response)
 
     async def nodes_only(request: web.Request, handler: Handler) -> web.StreamResponse:
-        admit_node(request, keys, handshake)
+        if request.path != "/healthz":
+            admit_node(request, keys, handshake)
         return await handler(request)
 
     async def answering(request: web.Request, handler: Handler) -> web.StreamResponse:

@@ -1,7 +1,6 @@
 """Puts a store together and runs it."""
 
 import contextlib
-import os
 from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -22,6 +21,7 @@ from slicefarm.ledger.places import LedgerPlaces
 from slicefarm.model.config import ClusterConfig, StoreNode, node_named
 from slicefarm.net.accepting import accepting
 from slicefarm.net.calls import node_session
+from slicefarm.net.cpus import usable_cores
 from slicefarm.net.expiry import Expiry
 from slicefarm.net.greeter import GREET_EVERY_S
 from slicefarm.net.leader import LeaderClient
@@ -69,7 +69,7 @@ async def _own(config: ClusterConfig, node: StoreNode, viewing: Channel) -> None
 
 
 def cores_of(node: StoreNode) -> int:
-    return node.cores or min(_MOST_CORES, len(os.sched_getaffinity(0)))
+    return node.cores or min(_MOST_CORES, usable_cores())
 
 
 async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> None:

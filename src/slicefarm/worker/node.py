@@ -9,7 +9,6 @@ import gc
 import itertools
 import logging
 import math
-import os
 import secrets
 import time
 import traceback
@@ -38,7 +37,7 @@ from slicefarm.model.steps import FAILED, engine_with
 from slicefarm.model.versions import KNOWN
 from slicefarm.net.calls import node_session
 from slicefarm.net.complaints import Complaints
-from slicefarm.net.cpus import own_cpus
+from slicefarm.net.cpus import own_cpus, usable_cores
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import Bell, run_together
 from slicefarm.net.rpc import take_call
@@ -89,7 +88,7 @@ class _Stored(NamedTuple):
 async def run_worker(config: ClusterConfig, name: str, settings: WorkerSettings, alone: bool = True) -> None:
     """Only a worker that is `alone` in its process has forks and a witness."""
     keep_freed_memory()
-    cores, allowed = settings.cores or len(os.sched_getaffinity(0)), allowed_bytes(share=settings.limit_share)
+    cores, allowed = settings.cores or usable_cores(), allowed_bytes(share=settings.limit_share)
     reserve_bytes = int(_FORKS_RESERVE * MemoryBudget.of(settings, allowed).reserve_bytes(settings, cores))
     with forks_for(cores if alone else 1, reserve_bytes, allowed) as forks:
         while True:

@@ -21,6 +21,7 @@ from slicefarm.model.config import LedgerNode
 from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.paths import exists
+from slicefarm.net.cpus import usable_cores
 from slicefarm.net.tls import memory_file
 
 log = logging.getLogger(__name__)
@@ -115,7 +116,7 @@ class Spawner:
         self._node, self._keys, self._etcd_dir = node, keys, etcd_dir
         self._environment = {"PATH": os.pathsep.join(os.get_exec_path())}  # Without stray ETCD_* or proxy settings.
         self._environment["GOGC"] = "40"  # By default the heap grows to twice what is in use.
-        self._environment["GOMAXPROCS"] = str(min(_MOST_THREADS, len(os.sched_getaffinity(0))))
+        self._environment["GOMAXPROCS"] = str(min(_MOST_THREADS, usable_cores()))
         banner = subprocess.run(["etcd", "--version"], capture_output=True, text=True, env=self._environment).stdout
         self.version = version_in(banner)
 

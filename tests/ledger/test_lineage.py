@@ -299,3 +299,9 @@ async def test_a_member_that_joins_a_generation_which_serves_waits_for_nobody():
         await outcomes(vetter, "coordinator", token="ours") + await outcomes(vetter, "store-a", floor=0)
         == ["served"] * 2
     )
+
+
+def test_the_wait_for_a_silent_member_names_the_command_only_if_that_would_help():
+    sound = copy("first", 5)
+    assert "run `slicefarm serve-without c " in plan(sound, sound).reason
+    assert "serve-without" not in plan(sound, msgspec.structs.replace(sound, is_put_back=True)).reason

@@ -38,6 +38,7 @@ from slicefarm.model.moments import LedgerMoment
 from slicefarm.model.records import LEADER_KEY
 from slicefarm.net.calls import node_session
 from slicefarm.net.complaints import Complaints
+from slicefarm.net.greeter import PADDING
 from slicefarm.net.hedging import Hedger
 from slicefarm.net.loops import Bell, run_together
 from slicefarm.net.rpc import RpcConnection
@@ -308,7 +309,7 @@ class Ledger:
 
     async def _ping(self, member: str) -> None:
         try:
-            await self._connections[member].call("/ping", None, type(None), 2 * _CHOOSING_S)
+            await self._connections[member].call("/ping", PADDING, type(None), 2 * _CHOOSING_S)
         except Problem as problem:
             raise unavailable(problem.detail) from problem
 

@@ -27,6 +27,7 @@ _MOST_IDLE = 8
 
 class Header(msgspec.Struct):
     cluster_id: int = 0
+    member_id: int = 0
     revision: int = 0
     raft_term: int = 0
 
@@ -85,6 +86,11 @@ class Health(msgspec.Struct):
     leader: int = 0
     """The seat that this member follows, if any."""
     errors: list[str] = []
+    header: Header = msgspec.field(default_factory=Header)
+
+    @property
+    def leads(self) -> bool:
+        return self.leader == self.header.member_id
 
     @property
     def is_over_quota(self) -> bool:

@@ -18,6 +18,7 @@ from slicefarm.ledger.etcd.fitness import Fitness
 from slicefarm.ledger.etcd.hanging_up import hang_up_on_the_silent
 from slicefarm.ledger.etcd.keyspace import Keyspace
 from slicefarm.ledger.etcd.layout import Contents, Founding
+from slicefarm.ledger.etcd.lead import Lead
 from slicefarm.ledger.etcd.membership import Membership
 from slicefarm.ledger.etcd.paging import Listing, Probe
 from slicefarm.ledger.etcd.peers import Peers
@@ -86,6 +87,7 @@ class Incarnation:
         self._child, self._disk, self.peers, self._owners = child, disk, peers, owners
         self.keyspace = Keyspace(child.gateway)
         self.fitness = Fitness(child.gateway, self.keyspace, peers, owners, lambda: self._seats)
+        self.lead = Lead(child, self.keyspace, peers, lambda: self._seats)
         self._damage: DamagedError | None = None
         self._statuses: dict[str, Status] = {}
         self._roused_at = _now()
@@ -226,7 +228,8 @@ class Incarnation:
             self.fitness.keep_showing(),
             self._audit(),
             self._tend_the_folder(),
-            self._shun_the_lead_while_slow(),
+            self._keep_timing_syncs(),
+            self.lead.keep_watch(),
             self._call_the_roll(),
             self._keep_room(),
         )
@@ -276,7 +279,7 @@ class Incarnation:
             except (Problem, TimeoutError) as error:  # Often another member has just done the same.
                 log.info("Will try a change of members again. %s", str(error) or "It was not answered.")
 
-    async def _shun_the_lead_while_slow(self) -> NoReturn:
+    async def _keep_timing_syncs(self) -> NoReturn:
         last_s = last_count = 0.0
         recent_s = deque[float](maxlen=_SYNC_TIMES_KEPT)
         while True:
@@ -288,11 +291,7 @@ class Incarnation:
                 self.sync_s, last_s, last_count = (total_s - last_s) / (count - last_count), total_s, count
                 recent_s.append(self.sync_s)
                 self.usual_sync_s = statistics.median_low(recent_s)
-                if self.sync_s > rules.SLOW_SYNC_S and (
-                    seat := rules.quicker_seat(self.sync_s, self._seats, await self.peers.statuses())
-                ):
-                    await self.gateway.hand_lead_to(seat)
-                    log.warning("Gave up the lead, because this disk takes %.2f s to sync.", self.sync_s)
+                await self.lead.hand_over_if_slow(self.sync_s)
 
     async def _tend_the_folder(self) -> NoReturn:
         while True:

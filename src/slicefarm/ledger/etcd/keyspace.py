@@ -37,7 +37,7 @@ from slicefarm.ledger.etcd.paging import Listing, Probe, Unread
 from slicefarm.ledger.etcd.replay import SHORT_LOG, Anchor
 from slicefarm.ledger.lineage import LEGACY, Lineage, Rank
 from slicefarm.ledger.protocol import ACCEPTER, MAX_BYTES, MAX_KEYS, Reply, Request, key_range, loss_record, rolled_back
-from slicefarm.model.errors import Problem
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.loops import Bell
 
 _READING_LANES, _WRITING_LANES = 8, 2
@@ -56,6 +56,14 @@ class Keyspace:
         self._durable = 0
         """No salvage would drop the revisions up to this one. See `commit_durably`."""
         self.committed_at = -math.inf
+        self.began_to_wait = Bell()
+        self._waits_since: float | None = None
+        self._under_way: dict[asyncio.Timeout, float] = {}
+
+    @property
+    def waited_s(self) -> float | None:
+        """Since the first commit that began after the last one succeeded."""
+        return None if self._waits_since is None else time.monotonic() - self._waits_since
 
     async def apply(self, requests: list[Request], founding: Founding) -> list[Reply | Problem]:
         """Applies concurrent requests in some order."""
@@ -268,9 +276,25 @@ class Keyspace:
         await _in_lanes(lane, lanes)
 
     async def commit(self, steps: Sequence[Json], tick: bytes = b"") -> Committed:
-        committed = await self._gateway.commit([sealed_put(TICK, tick or os.urandom(TICK_BYTES)), *steps])
-        self.committed_at = time.monotonic()
+        if self._waits_since is None:
+            self._waits_since = time.monotonic()
+            self.began_to_wait.ring()
+        try:
+            async with asyncio.timeout(None) as ending:
+                self._under_way[ending] = time.monotonic()
+                committed = await self._gateway.commit([sealed_put(TICK, tick or os.urandom(TICK_BYTES)), *steps])
+        except TimeoutError as error:
+            raise unavailable("etcd has changed its leader.") from error
+        finally:
+            self._under_way.pop(ending, None)
+        self.committed_at, self._waits_since = time.monotonic(), None
         return committed
+
+    def give_up_commits(self, began_before_s: float) -> None:
+        """One that went to a former leader is never answered. As after any 503, it may still have landed."""
+        for ending in [ending for ending, began_s in self._under_way.items() if began_s < began_before_s]:
+            del self._under_way[ending]
+            ending.reschedule(0)
 
     async def commit_durably(self, steps: Sequence[Json]) -> Committed:
         """Returns once two disks hold not only the transaction, but the fact that it is committed.

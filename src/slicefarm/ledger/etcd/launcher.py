@@ -76,7 +76,11 @@ class Launcher:
     def routes(self) -> list[web.RouteDef]:
         running = self._running
         routes = peer_routes(
-            lambda: running().membership, lambda: running().keyspace, lambda: running().served_founding(), self._disk
+            lambda: running().membership,
+            lambda: running().keyspace,
+            lambda: running().served_founding(),
+            self._disk,
+            lambda usual_s: running().lead.prodded(usual_s),
         )
         return [*routes, web.post(WITHOUT_PATH, self._excuse)]
 

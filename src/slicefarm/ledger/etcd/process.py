@@ -7,6 +7,7 @@ import logging
 import os
 import re
 import shutil
+import signal
 import socket
 import subprocess
 import tempfile
@@ -97,6 +98,18 @@ class Child:
     def raise_if_exited(self) -> None:
         if self.process.returncode is not None:
             raise unavailable(f"etcd exited with status {self.process.returncode}.")
+
+    @contextlib.contextmanager
+    def paused(self) -> Iterator[None]:
+        def send(number: int) -> None:
+            with contextlib.suppress(ProcessLookupError):
+                self.process.send_signal(number)
+
+        send(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            send(signal.SIGCONT)
 
     async def answers(self) -> None:
         """Returns once etcd serves, which it does when it has applied the log up to its own arrival."""

@@ -69,8 +69,10 @@ def plan_founding(
     excused = {name for disk in disks.values() for name in disk.excused if not why_indispensable(names, disks)}
     silent = [name for name in needed if name not in disks and name not in excused]
     if 2 * len(disks) <= len(names) or any(all(name not in each for each in accepted) for name in silent):
+        command = f" If it stays away, run `slicefarm serve-without {' '.join(silent)} --config FILE`."
         return Wait(
             f"Waiting for {' and '.join(silent)}, whose disk may be the newest. Start it, if need be on a new disk."
+            + command * (not why_indispensable(names, disks))
         )
     lost = [name for name in needed if name in disks and disks[name].rank is None]
     # Losing a vote is no disk fault. Nor is never having had one, which two voters' copies show.

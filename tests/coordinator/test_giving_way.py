@@ -110,7 +110,7 @@ async def test_appeals_reach_the_leader_once_each_and_ever_later_after_giving_wa
             appellant.callers.refused("worker", "w0", "report", time.monotonic())
             await asyncio.sleep(0.1)
             await fence.commit(Write({}))
-            if appeal := fence.take_appeal():
+            if (appeal := fence.take_appeal()) and not appeal.is_resting:
                 assert (appeal.standby, appeal.waiting) == ("b", {"worker": 1}) and not fence.take_appeal()
                 return time.monotonic() - began_s
 

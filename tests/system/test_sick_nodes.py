@@ -90,6 +90,18 @@ async def test_the_lead_does_not_flap_between_coordinators_that_each_reach_half_
         assert await tail_s(client, "g/split") < 3
 
 
+@pytest.mark.parametrize("callers", [WORKERS, STORES])
+@simulated()
+async def test_no_leader_that_is_of_no_use_stays_however_often_the_lead_has_moved(callers):
+    cluster, leader = await settled()
+    async with cluster.client() as client:
+        for _ in range(6):
+            fault = network.add(Fault(sources=callers, targets=[leader], is_cut=True))
+            _, leader = await leaders(client, 5)
+            network.remove(fault)
+            await asyncio.sleep(3)
+
+
 @pytest.mark.parametrize("role", ["coordinator", "store"])
 @simulated()
 async def test_a_node_whose_disk_hangs_leaves_its_work_to_the_others(role):

@@ -25,7 +25,7 @@ class Appellant:
         self._rest_s, self._rests_until = _FIRST_REST_S, -math.inf
 
     def gave_way(self) -> None:
-        """It rests twice as long each time, so that a fault which keeps changing moves the lead ever more rarely."""
+        """It rests twice as long each time, so that a small fault which keeps changing seldom moves the lead."""
         is_again = time.monotonic() < self._rests_until + _LONGEST_REST_S
         self._rest_s = min(2 * self._rest_s, _LONGEST_REST_S) if is_again else _FIRST_REST_S
         self._rests_until = time.monotonic() + self._rest_s
@@ -35,7 +35,7 @@ class Appellant:
         while True:
             await asyncio.sleep(_EVERY_S)
             waiting = self.callers.waiting(now_s := time.monotonic())
-            if waiting and now_s > self._rests_until and could_take_over():
-                appeal = msgspec.msgpack.encode(Appeal(self._name, waiting, next(numbers)))
+            if waiting and could_take_over():
+                appeal = msgspec.msgpack.encode(Appeal(self._name, waiting, next(numbers), now_s < self._rests_until))
                 with contextlib.suppress(Problem):  # Its watch on the leader complains.
                     await self._ledger.transact(put={APPEAL_KEY: appeal})

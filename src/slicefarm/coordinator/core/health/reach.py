@@ -25,6 +25,8 @@ _PROMPT_FOR_S = 3.0
 """That covers the whole wait of the nodes in an appeal."""
 _LEAST_GAIN = 0.1
 """As a share of the stores or of the workers. A takeover costs more than the lack of fewer."""
+_GAIN_WHILE_RESTING = 0.5
+"""More than that cannot be a matter of two halves that each reach one coordinator."""
 
 
 class Appeal(msgspec.Struct, frozen=True):
@@ -33,6 +35,8 @@ class Appeal(msgspec.Struct, frozen=True):
     """How many nodes reach the standby, and have long had no answer from the leader."""
     number: int
     """Each differs from the last."""
+    is_resting: bool = False
+    """It has lately given way itself."""
 
 
 class Callers:
@@ -98,4 +102,5 @@ def reaches_more(appeal: Appeal, promptness: Promptness, fleet: Fleet) -> bool:
         waiting = appeal.waiting.get(role, 0) if promptness.was_prompt(role) or not reports else 0
         lacking = sum(appeal.standby not in (report.answering or ()) for report in reports)
         gain += (waiting - lacking) / max(1, waiting + len(reports))
-    return gain >= _LEAST_GAIN and fleet.now_s > _PROMPT_FOR_S
+    is_worth_it = gain > _GAIN_WHILE_RESTING if appeal.is_resting else gain >= _LEAST_GAIN
+    return is_worth_it and fleet.now_s > _PROMPT_FOR_S

@@ -9,7 +9,7 @@ import contextlib
 import functools
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, replace
 
 from aiohttp import web
@@ -98,10 +98,23 @@ class PartService:
         async with self._receiver.receiving(request) as (scan_id, blobs):
             batch, peer = _Batch(scan_id, _split(blobs), way), self._peer(request)
             if "peer" in request.query:
-                answers = await self._write_two(batch, peer, may_pass=bool(peer) and "passed" not in request.query)
+                may_pass = bool(peer) and "passed" not in request.query
+                answers = await self._unless_cut_off(functools.partial(self._write_two, batch, peer, may_pass))
             else:
                 answers = await self._write_here(batch)
         return message_response([answers.get(part, Kept()) for part in batch.parts])
+
+    async def _unless_cut_off(self, write: Callable[[], Awaitable[_Answers]]) -> _Answers:
+        """Drafts that no other store can get are as good as lost. Saying so makes their rows begin again at once."""
+        partners = self._writer.partners
+        try:
+            async with partners.required():
+                partners.watch_upload()
+                return await write()
+        except Problem:
+            if not partners.unreached:
+                raise
+            return {}
 
     async def _write_two(self, batch: _Batch, peer: str, may_pass: bool) -> _Answers:
         """What this store cannot do is passed to the peer, which may have the earlier parts."""

@@ -25,7 +25,7 @@ from checker.judge.shares import SHARE_RULES
 from checker.judge.timing import longest_fetch_s, longest_silence_s
 from checker.lab.cluster import Cluster
 from checker.lab.layout import Layout
-from checker.lab.plan import AT_A_FACILITY, KINDS, draw_plan
+from checker.lab.plan import AT_A_FACILITY, BAD_PORTS, KINDS, draw_plan
 from checker.lab.scarcity import GUPS_BESIDE_MEMORY, short_of
 from checker.lab.system import why_impossible
 from checker.overload import WORKERS, overload_layout, run_overload
@@ -79,9 +79,9 @@ def campaign(
     out: Out = RESULTS,
 ) -> None:
     """Run a cluster on this machine under seeded faults, once for each seed."""
-    unknown = f"the kinds are {', '.join(KINDS)}, or else only {', '.join(AT_A_FACILITY)}"
+    unknown = f"the kinds are {', '.join(known := [*KINDS, *BAD_PORTS])}, or else only {', '.join(AT_A_FACILITY)}"
     for kind in () if AT_A_FACILITY.keys() >= {*kinds.split(",")} else kinds.split(","):
-        if reason := why_impossible(kind) if kind in KINDS else unknown:
+        if reason := why_impossible(kind) if kind in known else unknown:
             raise typer.BadParameter(f"Leave out {kind!r}: {reason}.", param_hint="--kinds")
     tally = run_campaign(range(first_seed, first_seed + runs), kinds.split(","), out, jobs, ledger.is_etcd)
     typer.echo(tally)

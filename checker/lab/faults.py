@@ -151,14 +151,14 @@ class Saboteur:
         links = rng.choice([sent, received]) if step.kind == "one_way" else sent + received
         cut_off = [process for process in self._cluster.processes if process.node.machine == machine]
         with self.recorded(step.kind, cut_off, " ".join(f"{a}>{b}" for a, b in links), step.lone, links):
-            async with self.cut(step.seed, links):
+            async with self.cut(step.seed, links, step.kind):
                 await asyncio.sleep(step.for_s)
 
     @contextlib.asynccontextmanager
-    async def cut(self, seed: int, links: list[tuple[str, str]]) -> AsyncIterator[None]:
+    async def cut(self, seed: int, links: list[tuple[str, str]], kind: str = "") -> AsyncIterator[None]:
         network = self._cluster.network
         assert isinstance(network, Bridge)
-        await asyncio.to_thread(network.cut, f"cut{seed}", links)
+        await asyncio.to_thread(network.cut, f"cut{seed}", links, kind)
         yield
         await asyncio.to_thread(network.mend, f"cut{seed}")
 

@@ -4,6 +4,12 @@ import os
 
 from checker.lab.system import call
 
+_DROPPED = {
+    "trickle": "limit rate over 50 kbytes/second",
+    "lossy": "numgen random mod 5 == 0",
+    "mtu": "ip length > 1400",
+}
+
 
 class Loopback:
     """Every machine has the same address, which no other run uses. Links cannot be cut."""
@@ -46,9 +52,10 @@ class Bridge:
     def enter(self, machine: str) -> list[str]:
         return ["nsenter", f"--net=/run/netns/{machine}"]
 
-    def cut(self, name: str, links: list[tuple[str, str]]) -> None:
-        """Silently drops the packets on each (sender, receiver) link."""
-        drops = "".join(f"ip saddr {self.address(a)} ip daddr {self.address(b)} drop\n" for a, b in links)
+    def cut(self, name: str, links: list[tuple[str, str]], kind: str = "") -> None:
+        """Silently drops the packets on each (sender, receiver) link, or those that this kind of bad port does."""
+        some = _DROPPED.get(kind, "")
+        drops = "".join(f"ip saddr {self.address(a)} ip daddr {self.address(b)} {some} drop\n" for a, b in links)
         rules = f"table bridge {name} {{\nchain cut {{\ntype filter hook forward priority 0\n{drops}}}\n}}\n"
         call("nft", "-f", "-", stdin=rules)
 

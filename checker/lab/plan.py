@@ -45,7 +45,9 @@ AT_A_FACILITY: dict[str, tuple[Role, ...]] = {
     **dict.fromkeys(ON_PLACEMENT, ("store",)),
 }
 """They need a larger cluster or more time, so they have runs of their own, in which they come one after the other."""
-CUTS = ("partition", "one_way", "pair")
+BAD_PORTS = dict.fromkeys(("trickle", "lossy", "mtu"), EVERY_ROLE)
+"""Some of a machine's packets still pass. A run has these only if it names them, so that seeds keep their plans."""
+CUTS = ("partition", "one_way", "pair", *BAD_PORTS)
 OUTAGES = ("kill", "pause", "partition", "one_way")
 DESTRUCTIVE = ("empty", "old", "flip")
 FAULTS_FOR_S = 12.0
@@ -157,7 +159,8 @@ def _draw_faults(seed: int, kinds: list[str], etcd: bool | None) -> Plan:
         task_rows=rng.choice([None, 4, 16]),
     )
     layout = layout if etcd is None else replace(layout, etcd=etcd)
-    usable = [kind for kind in kinds if kind in TARGETS and (layout.etcd or kind not in CUTS)]
+    targets = TARGETS | BAD_PORTS
+    usable = [kind for kind in kinds if kind in targets and (layout.etcd or kind not in CUTS)]
     steps, at_s = [], 0.0
     if layout.etcd and (outages := [kind for kind in usable if kind in OUTAGES]) and rng.random() < 0.6:
         role = rng.choice((*EVERY_ROLE, "coordinator"))
@@ -169,7 +172,7 @@ def _draw_faults(seed: int, kinds: list[str], etcd: bool | None) -> Plan:
         deck = deck or rng.sample(usable, len(usable))
         kind = deck.pop()
         for_s = rng.choice([rng.uniform(0.1, 1), rng.uniform(1, 5), rng.uniform(1, 5)])
-        step = Step(kind, rng.choice(TARGETS[kind]), at_s, for_s, rng.getrandbits(32), rng.random() < 0.4)
+        step = Step(kind, rng.choice(targets[kind]), at_s, for_s, rng.getrandbits(32), rng.random() < 0.4)
         if _is_survivable(step, steps, layout):
             steps.append(step)
         at_s += rng.uniform(0.2, 1.6)

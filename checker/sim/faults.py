@@ -14,7 +14,7 @@ from checker.history import Fault
 from checker.lab import copies
 from checker.lab.faults import CLOCK_JUMPS_S
 from checker.lab.layout import Node
-from checker.lab.plan import Step
+from checker.lab.plan import BAD_PORTS, Step
 from checker.sim import network as wires
 from checker.sim.disks import Disk, Tree
 from checker.sim.kernel import kernel
@@ -47,7 +47,7 @@ class Saboteur:
         if step.kind == "old":
             self._earlier[step] = {name: disk.contents() for name, disk in self._rig.disks.items()}
         await asyncio.sleep(step.at_s - early_s)
-        if step.kind in ON_THE_NETWORK:
+        if step.kind in ON_THE_NETWORK | BAD_PORTS:
             await self._hurt_network(step, (await self._target(step, rng)).machine, rng)
         elif step.kind in ON_DISKS:
             await self._hurt_disks(step, await self._targets(step, rng), rng)
@@ -141,7 +141,7 @@ class Saboteur:
         if not step.lone and (step.kind == "pair" or rng.random() < 0.5):
             others = rng.sample(others, 1 if step.kind == "pair" else rng.randint(1, len(others) - 1))
         sent, received = [(machine, other) for other in others], [(other, machine) for other in others]
-        is_one_way = step.kind == "one_way" or (step.kind in ("lossy", "late", "trickle") and rng.random() < 0.5)
+        is_one_way = step.kind == "one_way" or (step.kind in ("late", *BAD_PORTS) and rng.random() < 0.5)
         links, port = rng.choice([sent, received]) if is_one_way else sent + received, None
         if step.kind == "one_port":
             port = rng.choice([node.port for node in self._rig.addressed.values()])
@@ -149,6 +149,7 @@ class Saboteur:
             "lossy": wires.Fault(loss=rng.choice([0.02, 0.1, 0.4])),
             "late": wires.Fault(delay_s=rng.choice([0.02, 0.2, 1])),
             "trickle": wires.Fault(bytes_per_s=rng.choice([300, 3000, 100_000])),
+            "mtu": wires.Fault(most_bytes=1500),
         }.get(step.kind, wires.Fault(is_cut=True, port=port))
         way = "with" if not is_one_way else "to" if links is sent else "from"
         with self._recorded(step, self._rig.on(machine), f"{way} {' '.join(others)} {port or ''}", links):

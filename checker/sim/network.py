@@ -37,6 +37,8 @@ class Fault:
     port: int | None = None
     is_cut: bool = False
     loss: float = 0.0
+    most_bytes: float = math.inf
+    """Larger segments are lost, as behind a port with too small an MTU."""
     delay_s: float = 0.0
     bytes_per_s: float = math.inf
     """For all its connections together."""
@@ -255,7 +257,7 @@ class End(Watched):
         self._is_sending, peer, port = False, self.peer, self.connection.port
         if self.is_lost or self.connection.is_clogged:
             return
-        has_come = self.machine.is_on and network.passes(self.machine, peer.machine, port)
+        has_come = self.machine.is_on and network.passes(self.machine, peer.machine, port, count)
         is_refused = peer.is_lost or (peer.is_closed and count > 0)
         if has_come and not is_refused:
             self._hand_over(count)
@@ -345,10 +347,11 @@ class Network:
     def is_cut(self, source: Machine, target: Machine, port: int) -> bool:
         return not target.is_on or any(fault.is_cut and fault.hits(source, target, port) for fault in self.faults)
 
-    def passes(self, source: Machine, target: Machine, port: int) -> bool:
+    def passes(self, source: Machine, target: Machine, port: int, count: int = 0) -> bool:
         """Draws the fate of one packet."""
         for fault in self.faults:
-            if fault.hits(source, target, port) and (fault.is_cut or self._chance.random() < fault.loss):
+            is_stopped = fault.is_cut or count > fault.most_bytes
+            if fault.hits(source, target, port) and (is_stopped or self._chance.random() < fault.loss):
                 return False
         return target.is_on
 

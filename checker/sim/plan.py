@@ -9,7 +9,7 @@ from collections.abc import Collection
 from dataclasses import dataclass, replace
 
 from checker.lab.layout import Layout, Role
-from checker.lab.plan import EVERY_ROLE, LONE_OUTAGE_S, OUTAGES, Step
+from checker.lab.plan import BAD_PORTS, EVERY_ROLE, LONE_OUTAGE_S, OUTAGES, Step
 
 _STORE: tuple[Role, ...] = ("store",)
 _WITH_DISK: tuple[Role, ...] = ("ledger", "coordinator", "store", "store", "store", "store")
@@ -69,7 +69,7 @@ def draw_plan(rng: random.Random, faults: Collection[str] = TARGETS, work: Colle
     while kinds and (at_s := at_s + rng.uniform(0, 2 * gap_s)) < busy_s:
         for_s = rng.choice([rng.uniform(0, 0.3), rng.uniform(0.3, 2), rng.uniform(0.3, 2), rng.uniform(2, 8)])
         for_s = rng.uniform(*_LONG_S) if rng.random() < _LONG_SHARE else for_s
-        role = rng.choice(TARGETS[kind := rng.choice(kinds)])
+        role = rng.choice((TARGETS | BAD_PORTS)[kind := rng.choice(kinds)])
         if _has_room_for(step := Step(kind, role, at_s, for_s, rng.getrandbits(32), rng.random() < 0.3), steps):
             steps.append(step)
     return Plan(replace(layout, cache_mb=rng.choice([None, None, 0.05, 0])), chosen, steps, busy_s)

@@ -17,11 +17,11 @@ from slicefarm.net.tasks import together
 class Scan:
     """Projections of noise, with a given centre and no flats."""
 
-    def __init__(self, name: str, rows: int = 8, columns: int = 32, angles: int = 24) -> None:
+    def __init__(self, name: str, rows: int = 8, columns: int = 32, angles: int = 24, fps: float = 100) -> None:
         angles_deg = tuple(180 * index / angles for index in range(angles))
         self.name, noise = name, np.random.default_rng(kernel.chance(f"frames of {name}").getrandbits(64))
         self.settings = ScanSettings(
-            rows=rows, columns=columns, angles_deg=angles_deg, center=columns / 2, flats=0, flat_value=4000
+            rows=rows, columns=columns, angles_deg=angles_deg, center=columns / 2, flats=0, flat_value=4000, fps=fps
         )
         self.frames = noise.integers(1000, 4000, (angles, rows, columns), np.uint16)
 

@@ -18,3 +18,12 @@ def test_the_promises_hold(first):
     assert len(outcomes) == AT_ONCE
     if failed := [outcome.told() for outcome in outcomes if outcome.failures]:
         pytest.fail("\n\n".join(failed), pytrace=False)
+
+
+@pytest.mark.long
+@pytest.mark.timeout(0)
+def test_the_promises_hold_behind_bad_ports():
+    outcomes = list(simulate(range(AT_ONCE), arguments={"faults": ["mtu", "trickle", "lossy", "stop"]}))
+    assert len(outcomes) == AT_ONCE
+    if failed := [outcome.told() for outcome in outcomes if outcome.failures]:
+        pytest.fail("\n\n".join(failed), pytrace=False)

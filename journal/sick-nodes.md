@@ -52,9 +52,9 @@ That news can be 12 s old, so the lead may move once in vain. It cannot move bac
 
 ## What is left
 
-- If etcd's leader is on a machine that loses large packets both ways, its heartbeats pass but its appends do not. The ledger then stops until that member does. That was seen in one run. With the loss one way, frames waited for up to 6.6 s, probably for an election.
 - A leader gives way about 3 s after the fault. At a scan's very end that adds to the tail in full.
 - Appeals wait for cluster version 8. Until then, a leader steps down only if it hears no store at all.
-- Nothing here judges a path that only trickles. The hedges are all still there.
+
+[Paths that trickle](one-judge-of-paths.md), that long tail and [etcd's lead](sick-leaders.md) came later.
 
 **Tests.** `tests/system/test_sick_nodes.py`, `tests/store/test_partners.py`, `tests/coordinator/test_giving_way.py` and `tests/net/test_greeter.py`.

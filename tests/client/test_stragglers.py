@@ -4,7 +4,7 @@ import time
 import pytest
 
 from slicefarm.client.homes import IngestUrls
-from slicefarm.client.stragglers import Stragglers
+from slicefarm.client.ingest import Ingest
 from slicefarm.model.api import Accepted
 from slicefarm.model.errors import Problem, unavailable
 
@@ -12,19 +12,19 @@ from slicefarm.model.errors import Problem, unavailable
 async def outrun(stragglers, *plans):
     """How many attempts were begun. Each takes so many seconds, and fails if that is negative."""
 
-    async def attempt():
+    async def attempt(_):
         await asyncio.sleep(abs(plan := left.pop(0)))
         if plan < 0:
             raise unavailable("Refused.")
 
     left = list(plans)
-    await stragglers.outrun(attempt)
+    await stragglers.ask(["a", "b"], attempt, 1 << 20, patience_s=0)
     return len(plans) - len(left)
 
 
 @pytest.fixture
 async def stragglers():
-    learnt = Stragglers()
+    learnt = Ingest(None, None)._hedger
     for _ in range(32):
         await outrun(learnt, 0)
     return learnt
@@ -37,17 +37,17 @@ async def test_a_straggler_is_sent_again_and_either_answer_will_do(stragglers, p
     assert time.monotonic() - began_s < 1 and asyncio.all_tasks() == tasks
 
 
-@pytest.mark.parametrize("plans", [(-0.01, 0), (-0.3, -0.01)])
+@pytest.mark.parametrize("plans", [(-0.01, -0.01), (-0.3, -0.01)])
 async def test_it_fails_once_no_attempt_is_left(stragglers, plans):
     with pytest.raises(Problem, match="Refused"):
         await outrun(stragglers, *plans)
 
 
 async def test_stores_that_are_all_slow_get_little_more_to_do(stragglers):
-    assert sum(await asyncio.gather(*(outrun(stragglers, 0.8, 0.8) for _ in range(200)))) <= 216
+    assert sum(await asyncio.gather(*(outrun(stragglers, 0.8, 0.8) for _ in range(200)))) <= 204
 
 
 def test_a_run_of_frames_leaves_a_store_that_does_not_keep_up():
     urls = IngestUrls(Accepted(["a", "b"], preferred=2), None)
     turns = [("ab", True), ("ba", True), ("ba", False)]
-    assert [urls.next_among([*order], 1, lambda _, does=does: does) for order, does in turns] == ["a", "a", "b"]
+    assert [urls.in_turn([*order], 1, lambda _, does=does: does)[0] for order, does in turns] == ["a", "a", "b"]

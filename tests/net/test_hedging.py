@@ -9,6 +9,7 @@ import pytest
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net import hedging
 from slicefarm.net.hedging import ON_UPLOAD, Hedger
+from slicefarm.net.paths import Paths
 
 
 class Peers:
@@ -45,7 +46,7 @@ async def test_dead_and_paused_peers_are_passed_over_and_then_asked_last():
 
 
 async def test_a_peer_known_to_be_down_is_not_waited_for():
-    hedger = Hedger(least_delay_s=3600, is_down=lambda peer: peer == "paused")
+    hedger = Hedger(Paths(is_down=lambda peer: peer == "paused"), least_delay_s=3600)
     assert await hedger.ask(["paused", "a"], Peers().ask, 1) == {"a": "A"}
 
 
@@ -98,13 +99,13 @@ async def test_peers_that_are_all_slow_get_only_a_few_second_requests():
 
 async def test_a_crowded_peer_gets_few_turns_and_does_not_make_up_for_them_later():
     crowded = {"a": 2}
-    hedger, peers = Hedger(crowding=lambda peer: crowded.get(peer, 1)), Peers()
+    hedger, peers = Hedger(Paths(crowding=lambda peer: crowded.get(peer, 1))), Peers()
     for _ in range(1000):
         await hedger.ask(hedger.best_first("abcd"), peers.ask, 1)
     assert 10 < peers.asked.count("a") < 100  # One turn in eight is 40.
     firsts = Counter()
     for _ in range(200):
-        hedger, crowded["a"] = Hedger(crowding=lambda peer: crowded.get(peer, 1)), 100
+        hedger, crowded["a"] = Hedger(Paths(crowding=lambda peer: crowded.get(peer, 1))), 100
         for _ in range(random.randrange(10, 20)):
             await hedger.ask(hedger.best_first("abcd"), peers.ask, 1)
         crowded.clear()
@@ -133,7 +134,7 @@ async def test_peers_that_each_fail_slowly_do_not_take_turns_for_ever():
 
     with pytest.raises(Problem, match="Silence"):
         async with asyncio.timeout(30):
-            await Hedger(0.001).ask(["a", "b"], fails_once_the_other_is_asked, 1, patience_s=0.3)
+            await Hedger(least_delay_s=0.001).ask(["a", "b"], fails_once_the_other_is_asked, 1, patience_s=0.3)
 
 
 @pytest.mark.parametrize("order", list(itertools.permutations(["paused", "neighbour", "other"])))
@@ -177,7 +178,7 @@ async def test_behind_one_link_a_moving_upload_is_hedged_only_once_another_way_i
             if moves:
                 ON_UPLOAD.get()()
 
-    hedger = Hedger(0.05, shares_a_link=True)
+    hedger = Hedger(least_delay_s=0.05, shares_a_link=True)
     asking = asyncio.create_task(hedger.ask(["a", "b"], upload, 1000))
     await asyncio.sleep(0.2)
     if other_is_quick:

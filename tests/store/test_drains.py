@@ -158,7 +158,7 @@ def writer_that_prefers(order, machines, marks, down=()):
     peers.down = {*down, *marks.draining}  # As in the leader's orders.
     drains.hear(marks, math.inf)
     writer = CopyWriter(cluster.stores[0], None, peers, drains, SimpleNamespace(busy=None))
-    writer._hedger._rotation.order = lambda names: sorted(names, key=order.index)
+    writer._hedger.rotation.order = lambda names: sorted(names, key=order.index)
     return writer
 
 
@@ -190,7 +190,7 @@ async def test_one_request_succeeds_whenever_two_unsealed_stores_on_different_ma
         )
         asked.clear()
         writer, holders = writer_that_prefers(["s0", *peers], machines, Marks(draining | sealed, sealed)), set()
-        writer._hedger.delay_s = lambda _: math.inf
+        writer._hedger.delay_s = lambda *_: math.inf
         with contextlib.suppress(Problem):
             holders = set(await writer.on_two(write, 1))
         staying, willing = ({machine_of[name] for name in some} for some in (sound, sound | draining))
@@ -205,7 +205,7 @@ async def test_one_request_succeeds_whenever_two_unsealed_stores_on_different_ma
 async def test_a_write_ends_although_its_silent_peers_time_out_in_turns(monkeypatch):
     monkeypatch.setattr("slicefarm.store.saving.copies._DISK_SILENCE_S", 0.2)
     writer, waiting = writer_that_prefers(["s0", "s1", "s2"], "abb", Marks()), []
-    writer._hedger.delay_s = lambda _: 0
+    writer._hedger.delay_s = lambda *_: 1e-6
 
     async def write(store):
         if store != "s0":

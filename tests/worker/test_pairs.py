@@ -10,6 +10,7 @@ from slicefarm.blobs.protocol import Priority
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.messages.workers import Usage
 from slicefarm.model.records import Record
+from slicefarm.net.paths import Paths
 from slicefarm.worker import pairs
 from slicefarm.worker.pairs import Pairs
 
@@ -24,6 +25,7 @@ class FakeStores:
 
     def __init__(self, down="", for_s=1e9, **problems):
         self.is_down, self._problems, self._until = down.__contains__, problems, time.monotonic() + for_s
+        self.paths = Paths(self.is_down)
 
     def crowding(self, store):
         return 1

@@ -40,6 +40,7 @@ from slicefarm.net.calls import handshake_of, pool_of
 from slicefarm.net.connections import Body, size_of
 from slicefarm.net.greeter import GREETING_S, PADDING, Greeter
 from slicefarm.net.handshake import Handshake
+from slicefarm.net.paths import Paths
 
 T = TypeVar("T")
 
@@ -61,6 +62,7 @@ class Stores:
         """As in `WorkerOrders`."""
         self.greeter = Greeter(self.members, self._greet, lambda store: store in self.down)
         """Its greetings also keep connections open, or every node would shake hands just as a scan begins."""
+        self.paths = Paths(lambda store: store in self.down or store in self.greeter.unreached, self.crowding)
         self.archive_identity = ""
         """The file without which a store does not take a folder for the archive."""
         self.session = session
@@ -71,8 +73,8 @@ class Stores:
         return handshake_of(self.session)
 
     def is_down(self, store: str) -> bool:
-        """By the leader's word, or because this node cannot reach it."""
-        return store in self.down or store in self.greeter.unreached
+        """By the leader's word, or because this node cannot reach it, or its transfers there keep being outrun."""
+        return self.paths.is_shunned(store)
 
     def is_away_from(self, scan_id: str, store: str) -> bool:
         """Whether the scan has homes, and this is none of them."""

@@ -43,7 +43,7 @@ class Calling:
         self._pool = Pool(lambda _: token, authority)
         self._retrier = retrier = Retrier(patience_s)
         self._endpoints = Endpoints(self._pool, endpoints, retrier)
-        self._bulk = Endpoints(self._pool, endpoints, retrier)
+        self._bulk = Endpoints(self._pool, endpoints, retrier, beside=self._endpoints)
         """For pixels, whose slow answers must not make other requests more patient."""
 
     @classmethod

@@ -5,19 +5,21 @@ import itertools
 import math
 import ssl
 import time
-from collections.abc import Mapping, Sequence
+from collections import deque
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import NamedTuple
 from urllib.parse import urljoin
 
 from slicefarm.blobs.protocol import ALSO_AT_HEADER
 from slicefarm.client.retries import Retrier, pause_s
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.hedging import Hedger
+from slicefarm.net.paths import Paths
 from slicefarm.net.pool import Answer, Pool, server_and_path
 
 _FIRST_SILENCE_S = 1.0
 _LONGEST_SILENCE_S = 8.0
 _MOST_REDIRECTS = 10
-_AVOID_STORE_S = 30.0
 _NO_TOKEN = {"Authorization": ""}
 """A link needs none, and its store could do far more with it."""
 
@@ -38,16 +40,16 @@ class Endpoints:
     While nothing is answered, all of a client's requests together may retry only twice as often as a single one.
     """
 
-    def __init__(self, pool: Pool, urls: Sequence[str], retrier: Retrier) -> None:
-        """With the empty URL, paths are whole links."""
+    def __init__(self, pool: Pool, urls: Sequence[str], retrier: Retrier, beside: "Endpoints | None" = None) -> None:
+        """With the empty URL, paths are whole links. It moves on together with the one that it is `beside`."""
         self._pool, self._retrier = pool, retrier
-        self._urls = [url.rstrip("/") for url in urls]
-        self._turns = itertools.cycle(self._urls)
-        self._current = next(self._turns)
+        self._urls: deque[str] = beside._urls if beside else deque(url.rstrip("/") for url in urls)
+        """The current one is first."""
         self._silence_s = _FIRST_SILENCE_S
         self._outage: _Outage | None = None
         self._retry_at = 0.0
-        self._unreached_at: dict[str, float] = {}
+        self._sized = Hedger(paths := Paths(), _FIRST_SILENCE_S, first_guess_bytes_per_s=None)
+        self._unsized = Hedger(paths, math.inf, first_guess_bytes_per_s=None)
 
     async def ask(
         self,
@@ -57,15 +59,19 @@ class Endpoints:
         data: bytes = b"",
         headers: Mapping[str, str] = {},
         follow: bool = True,
+        size_bytes: int = 0,
     ) -> Answer:
-        """`held_s` is how long the request allows the endpoint to hold back its answer."""
+        """`held_s` is how long the request allows the endpoint to hold back its answer.
+
+        With the answer's rough size, another store that has it is asked too once the first is late.
+        """
         silences, unverified, attempts = 0, set[str](), itertools.count()
 
         async def attempt() -> Answer:
             nonlocal silences
             if next(attempts) >= len(self._urls):
                 self._spend_a_retry()
-            url = self._current
+            url = self._urls[0]
             silence_s = min(self._silence_s * 2 ** (silences // len(self._urls)), _LONGEST_SILENCE_S)
             due, answer = time.monotonic() + held_s, None
             exchange = functools.partial(self._pool.exchange, method, body=data, silence_s=silence_s)
@@ -75,14 +81,10 @@ class Endpoints:
                 for _ in range(_MOST_REDIRECTS * follow):
                     if answer.status == 307:
                         store, link = server_and_path(urljoin(asked, answer.headers["Location"]))
-                        store = min([store, *answer.headers.get(ALSO_AT_HEADER, "").split()], key=self._distrust)
-                        try:
-                            asked, answer = store + link, await exchange(store, link, headers={**headers, **_NO_TOKEN})
-                            if answer.status == 503:
-                                answer.checked(asked)
-                        except Problem:
-                            self._unreached_at[store] = time.monotonic()
-                            raise
+                        stores = [store, *answer.headers.get(ALSO_AT_HEADER, "").split()]
+                        get = functools.partial(exchange, path=link, headers={**headers, **_NO_TOKEN})
+                        store, answer = await self._ask_holders(stores, get, size_bytes)
+                        asked = store + link
                 if follow or answer.status != 307:
                     answer.checked(asked)
                 self._outage, self._silence_s = None, max(_FIRST_SILENCE_S, 3 * (answer.began_at - due))
@@ -102,10 +104,18 @@ class Endpoints:
 
         return await self._retrier.persist(attempt)
 
-    def _distrust(self, store: str) -> float:
-        """The leader cannot see that only this reader's way to a store is cut, nor all that keeps one from serving."""
-        unreached_at = self._unreached_at.get(store, -math.inf)
-        return unreached_at if time.monotonic() - unreached_at < _AVOID_STORE_S else -math.inf
+    async def _ask_holders(
+        self, stores: list[str], get: Callable[[str], Awaitable[Answer]], size_bytes: int
+    ) -> tuple[str, Answer]:
+        """The leader cannot see that only this reader's way to a store is bad, nor all that keeps one from serving."""
+
+        async def attempt(store: str) -> Answer:
+            answer = await get(store)
+            return answer.checked(store) if answer.status == 503 else answer
+
+        hedger = self._sized if size_bytes else self._unsized
+        in_turn = sorted(dict.fromkeys(stores), key=hedger.suspects)
+        return (await hedger.ask(in_turn, attempt, size_bytes, patience_s=0)).popitem()
 
     def _spend_a_retry(self) -> None:
         """Unless another request has only just retried. Then this one fails as the last did, without being sent."""
@@ -117,5 +127,5 @@ class Endpoints:
     def _leave(self, url: str, problem: Problem) -> None:
         began_at = self._outage.began_at if self._outage else time.monotonic()
         self._outage = _Outage(began_at, problem.detail, problem.__cause__)
-        if url == self._current:  # Otherwise another request has moved on already.
-            self._current = next(self._turns)
+        if url == self._urls[0]:  # Otherwise another request has moved on already.
+            self._urls.rotate(-1)

@@ -21,12 +21,12 @@ class IngestUrls(list[str]):
         self._ask_again, self._run, self._left_bytes, self._asked_at = ask_again, "", 0, time.monotonic()
         self._take(accepted)
 
-    def next_among(self, sound: list[str], size_bytes: int, keeps_up: Callable[[str], bool]) -> str:
+    def in_turn(self, sound: list[str], size_bytes: int, keeps_up: Callable[[str], bool]) -> list[str]:
         """`sound` are in the order of their turns. The others stand in only while no home is among them."""
         if self._left_bytes <= 0 or self._run not in sound or self._run not in self._homes or not keeps_up(self._run):
             self._run, self._left_bytes = next(filter(self._homes.__contains__, sound), sound[0]), _RUN_BYTES
         self._left_bytes -= max(size_bytes, _RUN_BYTES // _RUN_REQUESTS)
-        return self._run
+        return sorted(sound, key=lambda url: (url != self._run, url not in self._homes))
 
     def begin_renewal(self, some_are_silent: bool) -> bool:
         """Whether the caller should `renew` them now."""

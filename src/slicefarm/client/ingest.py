@@ -1,22 +1,20 @@
 """Getting a frame to some store, whichever of them are dead, paused or slow.
 
 A store says four times a second that it is still at work on a request. So a frame is sent again after a refusal or
-silence, and only a few stragglers are because they have to wait.
+silence, or as a hedge. Workers add frames in order, so one late frame holds up all of them.
 """
 
 import asyncio
 import contextlib
-import functools
 import math
 import os
 import random
 import time
-from collections import defaultdict
 from collections.abc import Callable, Coroutine, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from slicefarm.blobs.format import HUGE_BYTES, RowShape
+from slicefarm.blobs.format import RowShape
 from slicefarm.blobs.sending import (
     AS_STORED,
     DIGESTS_HEADER,
@@ -27,20 +25,20 @@ from slicefarm.blobs.sending import (
 )
 from slicefarm.client.homes import IngestUrls
 from slicefarm.client.retries import Retrier
-from slicefarm.client.stragglers import Stragglers
 from slicefarm.model.errors import Problem
 from slicefarm.model.measured import ANGLES_HEADER
 from slicefarm.net.connections import Body, Bytes, size_of
+from slicefarm.net.hedging import Hedger
 from slicefarm.net.loops import Bell
+from slicefarm.net.paths import Paths
 from slicefarm.net.pool import KEEP_IDLE_S, Pool
-from slicefarm.net.rotation import Rotation
 from slicefarm.net.threads import Threads
 
 _ATTEMPT_TIMEOUT_S = 30.0
 _SLOWEST_BYTES_PER_S = 1e6
 _FIRST_SILENCE_S = 1.0
 """A proxy may drop interim answers. So after a silent attempt this doubles, and the body is sent unasked."""
-_AVOID_S = 1.0
+_GREET_AGAIN_S, _MOST_TRIED = 1.0, 3
 _SLOW_S, _WARY_S = 0.5, 10.0
 """After so slow an attempt a refusal may come, so for a while every body waits until it is asked for."""
 _UNASKED_BYTES, _QUICK_S, _MOST_UNASKED = 1 << 17, 0.1, 3
@@ -83,15 +81,13 @@ class Ingest:
     def __init__(self, pool: Pool, retrier: Retrier) -> None:
         self._pool, self._retrier = pool, retrier
         self._gathering: dict[tuple[str, str], _Batch] = {}
-        self._rotation = Rotation()
-        self._stragglers = defaultdict[int, Stragglers](Stragglers)
-        """By the rough size of a request."""
+        self._silent: set[str] = set()
+        self._hedger = Hedger(Paths(self._silent.__contains__), 0.2, first_guess_bytes_per_s=None, is_eager=True)
+        self._under_way = self._hedger.paths.under_way
         self._packers = Threads(len(os.sched_getaffinity(0)))
         self._waiters = self._most_waiters = 0
         self._quick: set[str] = set()
-        self._refused_at: dict[str, float] = {}
         self._greetings: dict[str, asyncio.Task[None]] = {}
-        self._silent: set[str] = set()
         self._tasks: set[asyncio.Task[Any]] = set()
         self._last_put_at = self._wary_until = -math.inf
 
@@ -169,7 +165,7 @@ class Ingest:
     async def _send_together(
         self, urls: Sequence[str], key: tuple[str, str], batch: _Batch, is_large: bool
     ) -> Problem | None:
-        until, gathered = time.monotonic() + _GATHER_S * bool(self._rotation.under_way.total()), 0
+        until, gathered = time.monotonic() + _GATHER_S * bool(self._under_way.total()), 0
         await asyncio.sleep(0)
         while gathered < len(batch.members) and self._gathering.get(key) is batch and time.monotonic() < until:
             gathered = len(batch.members)
@@ -197,61 +193,42 @@ class Ingest:
     ) -> None:
         size_bytes = size_of(body)
         silence_s, timeout_s = _FIRST_SILENCE_S, _ATTEMPT_TIMEOUT_S + size_bytes / _SLOWEST_BYTES_PER_S
-        at_work, may_straggle = list[str](), len(urls) > 1 and _UNASKED_BYTES < size_bytes <= HUGE_BYTES
 
-        async def attempt() -> None:
+        async def attempt(url: str) -> None:
             nonlocal silence_s
-            url, began = self._choose(urls, size_bytes, at_work), time.monotonic()
-            waits = silence_s == _FIRST_SILENCE_S and (
-                (is_large and not self._is_welcome(url)) or began < self._wary_until
-            )
-            self._rotation.begin(url)
-            at_work.append(url)
-            limits = {"timeout_s": timeout_s, "silence_s": silence_s, "may_trickle": True}
+            began, is_welcome = time.monotonic(), url in self._quick and self._under_way[url] <= _MOST_UNASKED
+            waits = silence_s == _FIRST_SILENCE_S and ((is_large and not is_welcome) or began < self._wary_until)
+            limits, took_s = {"timeout_s": timeout_s, "silence_s": silence_s, "may_trickle": True}, math.inf
             try:
                 await self._pool.request("PUT", url, path, body, headers, awaits_turn=waits, **limits)
                 self._silent.discard(url)
-                self._rotation.learn(url, size_bytes, took_s := time.monotonic() - began)
-                (self._quick.add if took_s < _QUICK_S else self._quick.discard)(url)
-            except asyncio.CancelledError:  # It was outrun.
-                self._rotation.learn(url, size_bytes, time.monotonic() - began)
-                self._quick.discard(url)
-                raise
+                took_s = time.monotonic() - began
             except Problem as problem:
-                self._quick.discard(url)
                 if isinstance(problem.__cause__, TimeoutError):
                     silence_s = min(2 * silence_s, _ATTEMPT_TIMEOUT_S)
                 if problem.__cause__:  # It did not answer.
                     self._silent.add(url)
                     self._greet(url)
-                elif problem.status == 503:
-                    self._refused_at[url] = time.monotonic()
                 raise
             finally:
-                self._rotation.end(url)
-                at_work.remove(url)
+                (self._quick.add if took_s < _QUICK_S else self._quick.discard)(url)
                 if time.monotonic() - began > _SLOW_S:
                     self._wary_until = time.monotonic() + _WARY_S
 
-        outrun = functools.partial(self._stragglers[size_bytes.bit_length() // 2].outrun, attempt)
-        await self._retrier.persist(outrun if may_straggle else attempt)
+        await self._retrier.persist(lambda: self._hedger.ask(self._in_turn(urls, size_bytes), attempt, size_bytes))
 
-    def _is_welcome(self, url: str) -> bool:
-        return url in self._quick and self._rotation.under_way[url] < _MOST_UNASKED
+    def _keeps_up(self, url: str) -> bool:
+        return url in self._quick and self._under_way[url] < _MOST_UNASKED
 
-    def _choose(self, urls: Sequence[str], size_bytes: int, at_work: list[str]) -> str:
-        """Whose turn it is, unless it is silent, has just refused, or is `at_work` on this request."""
-        lately, ranked = time.monotonic() - _AVOID_S, self._rotation.order(urls)
-        faults = {
-            url: (url in at_work, url in self._silent, self._refused_at.get(url, lately) > lately) for url in ranked
-        }
-        fewest = min(faults.values())
-        sound = [url for url in ranked if faults[url] == fewest]
-        if not isinstance(urls, IngestUrls):
-            return sound[0]
-        if urls.begin_renewal(some_are_silent=not self._silent.isdisjoint(urls)):
-            self._start(urls.renew())
-        return urls.next_among(sound, size_bytes, self._is_welcome)
+    def _in_turn(self, urls: Sequence[str], size_bytes: int) -> list[str]:
+        """Only a few, so that stores which all refuse get a pause."""
+        ranked = self._hedger.best_first(urls)
+        if isinstance(urls, IngestUrls):
+            if urls.begin_renewal(some_are_silent=not self._silent.isdisjoint(urls)):
+                self._start(urls.renew())
+            if sound := [url for url in ranked if not self._hedger.suspects(url)]:
+                ranked[: len(sound)] = urls.in_turn(sound, size_bytes, self._keeps_up)
+        return ranked[:_MOST_TRIED]
 
     def _greet(self, url: str) -> None:
         """Until the store answers, so that no frame is spent on finding out whether it is back."""
@@ -261,7 +238,7 @@ class Ingest:
                 with contextlib.suppress(Problem):
                     await self._pool.exchange("HEAD", url, "/v1/")
                     return self._silent.discard(url)
-                await asyncio.sleep(_AVOID_S * random.uniform(0.5, 1))
+                await asyncio.sleep(_GREET_AGAIN_S * random.uniform(0.5, 1))
 
         if url not in self._greetings or self._greetings[url].done():
             self._greetings[url] = self._start(greet())

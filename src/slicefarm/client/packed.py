@@ -39,10 +39,10 @@ class Fetcher:
     """For one kind of blob of one scan. Close it before using what it unpacked into."""
 
     def __init__(self, ask: Callable[..., Awaitable[Answer]], scan: str, kind: str, unpacked_bytes: int) -> None:
-        """`ask` gets what is at a path below the scan's, and takes `headers`."""
+        """`ask` gets what is at a path below the scan's, and takes `headers` and `size_bytes`."""
         self.bases: dict[int, str] = {}
         """By row, the digest of the last part that the caller has. `unpack` may then get only those after it."""
-        self._ask, self._scan, self._kind = ask, scan, kind
+        self._ask, self._scan, self._kind, self._unpacked_bytes = ask, scan, kind, unpacked_bytes
         fitting = free_bytes() / (_ROOM_A_STREAM * unpacked_bytes) if unpacked_bytes > HUGE_BYTES else STREAMS
         streams = max(1, min(STREAMS, int(fitting)))
         self._a_request, self._streams = blobs_a_read(unpacked_bytes), asyncio.Semaphore(streams)
@@ -76,8 +76,9 @@ class Fetcher:
     async def _fetch_some(self, wanted: list[int], unpack: Unpack) -> list[int]:
         for _ in range(_TRIES):
             headers = {BASE_HEADER: base} if (base := self.bases.pop(wanted[0], "")) else {}  # A retry gets it whole.
+            path = f"packed/{self._kind}/{','.join(map(str, wanted))}"
             async with self._streams:
-                answer = await self._ask(f"packed/{self._kind}/{','.join(map(str, wanted))}", headers=headers)
+                answer = await self._ask(path, headers=headers, size_bytes=len(wanted) * self._unpacked_bytes)
             try:
                 return await self.in_thread(self._unpack_answer, answer, wanted, unpack)
             except DamagedError as error:

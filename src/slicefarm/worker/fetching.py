@@ -5,8 +5,6 @@ import itertools
 import logging
 import math
 import random
-import statistics
-import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 
@@ -33,17 +31,13 @@ _OTHER_HOLDERS = ""
 """Stands in a hedge for the second holders of a request's frames, which may be several stores."""
 _ENDING_S = 1.0
 """A scan's last frames have a budget of hedges to themselves."""
-_QUICK_S, _FORGIVEN_S = 0.05, 5.0
-"""Answers within the first time are all alike. A store that was slow is asked again after the second."""
 
 
 class Fetcher:
     def __init__(self, stores: Stores, usage: Usage, cache: BandCache | None = None) -> None:
         self._stores, self._usage, self._cache = stores, usage, cache or BandCache()
-        hedger = Hedger(is_down=stores.is_down)
+        hedger = Hedger(stores.paths)
         self._hedgers, self._suspects = (hedger, hedger.with_own_budget()), hedger.suspects
-        self._latest: dict[str, tuple[float, float]] = {}
-        """By store, when its last request ended, and how long that took."""
         self._under_way = Counter[str]()
         """By store, the bands that it has yet to send."""
         self._complaints = Complaints(log)
@@ -93,7 +87,6 @@ class Fetcher:
         request = BandRequest(
             scan.owner_id(positions[0]), names, shape := row_shape(scan.settings), rows.start, len(rows)
         )
-        began_s = time.monotonic()
         self._under_way[store] += len(positions)
         try:
             answer = await self._stores.read_bands(store, request, _size_bytes(scan, rows, positions))
@@ -102,7 +95,6 @@ class Fetcher:
             return
         finally:
             self._under_way[store] -= len(positions)
-            self._latest[store] = time.monotonic(), time.monotonic() - began_s
         self._usage.fetched_bytes += sum(map(len, answer))
         for position, name, band in zip(positions, names, answer, strict=True):
             if is_sound(name, shape, rows, band):
@@ -124,8 +116,8 @@ class Fetcher:
         groups = self._share_archived(by_holders.pop((), []), avoiding)
         usable = self._stores.members.keys() - {avoiding}  # A record may name one that has left the configuration.
         left = [(stores, some) for holders, some in by_holders.items() if (stores := usable.intersection(holders))]
-        slowness, chosen, uncovered = self._slowness(), set[str](), left
-        costs = {s: max(self._stores.crowding(s), slowness.get(s, 1)) for stores, _ in left for s in stores}
+        chosen, uncovered = set[str](), left
+        costs = {s: self._stores.crowding(s) for stores, _ in left for s in stores}
         while uncovered:
             held = Counter[str]()
             for stores, some in uncovered:
@@ -142,13 +134,6 @@ class Fetcher:
             for share in [some] if len(stores) == 1 else ([position] for position in some):
                 groups.setdefault(min(stores, key=burden), []).extend(share)
         return groups
-
-    def _slowness(self) -> dict[str, float]:
-        """How many times as long as usual each store has lately taken. Up to twice counts as 1 or less."""
-        since_s = time.monotonic() - _FORGIVEN_S
-        took_s = {store: own_s for store, (at_s, own_s) in self._latest.items() if at_s > since_s}
-        usual_s = max(_QUICK_S, statistics.median_low(took_s.values() or [0]))
-        return {store: own_s / usual_s / 2 for store, own_s in took_s.items()}
 
     def _share_archived(self, positions: list[int], avoiding: str | None) -> dict[str, list[int]]:
         """Any store of the tier can read these frames. The archive may be slow, so several read a run each."""

@@ -52,6 +52,7 @@ from slicefarm.worker.forks import Fork, forks_for
 from slicefarm.worker.hops import Hops
 from slicefarm.worker.job import Job
 from slicefarm.worker.known_scan import KnownScan
+from slicefarm.worker.leaving import nearly_done, while_they_move
 from slicefarm.worker.memory import MemoryBudget, allowed_bytes
 from slicefarm.worker.outbox import Outbox
 from slicefarm.worker.own_test import OwnTest
@@ -108,9 +109,15 @@ async def _run_one_boot(
             await worker.own_test.start()
             if alone:
                 stack.enter_context(worker.watched(config, settings.zone))
+            running = asyncio.create_task(worker.run())
             try:
-                await worker.run()
+                await asyncio.shield(running)
+            except asyncio.CancelledError:
+                await worker.finish_what_is_nearly_done()
+                raise
             finally:
+                running.cancel()
+                await asyncio.gather(running, return_exceptions=True)
                 await worker.take_leave()
 
 
@@ -161,6 +168,8 @@ class _Worker:
         self._complaints = Complaints(log)
         self._failures: list[Failure] = []
         self._untested: list[Failure] = []
+        self._last_tasks: frozenset[Task] | None = None
+        """Set once it is told to stop."""
         self._probe: LinkProbe | None = None
         self._last_probe_id, self._starved_since_s = "", math.inf
 
@@ -217,6 +226,11 @@ class _Worker:
             self._reserve_and_keep_calibrating(),
             self.own_test.keep_testing(),
         )
+
+    async def finish_what_is_nearly_done(self) -> None:
+        jobs = nearly_done(self._conveyor.jobs.values(), self._computer.speed)
+        self._last_tasks = frozenset(job.task for job in jobs)
+        await while_they_move(lambda: filter(self._conveyor.holds, jobs))
 
     async def take_leave(self) -> None:
         """Saves the wait for its leases to run out, in which it would even be given more rows."""
@@ -486,5 +500,7 @@ class _Worker:
             usage=self._usage,
             reaches=frozenset(self._stores.greeter.reached | self._leader.greeter.reached),
             answering=self._stores.greeter.answering | self._leader.greeter.answering,
+            lagging=self._stores.paths.lagging,
+            last_tasks=self._last_tasks,
             fails_own_test=self.own_test.has_failed,
         )

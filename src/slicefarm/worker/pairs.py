@@ -25,8 +25,8 @@ _Put = Callable[..., Awaitable[list[Pair]]]
 class Pairs:
     def __init__(self, stores: Stores, usage: Usage) -> None:
         self._stores, self._usage, self.is_down = stores, usage, stores.is_down
-        self._early = Hedger(2.0, stores.is_down, _FIRST_GUESS_BYTES_PER_S, stores.crowding, shares_a_link=True)
-        self._last = Hedger(0.3, stores.is_down, _FIRST_GUESS_BYTES_PER_S, stores.crowding, shares_a_link=True)
+        self._early = Hedger(stores.paths, 2.0, _FIRST_GUESS_BYTES_PER_S, shares_a_link=True)
+        self._last = Hedger(stores.paths, 0.3, _FIRST_GUESS_BYTES_PER_S, shares_a_link=True)
 
     def choose(self, scan_id: str, keeping: Collection[str] = ()) -> Pair:
         """At a crowded store, an early part would delay frames."""
@@ -74,7 +74,7 @@ class Pairs:
             self._usage.returned_bytes += _size(parts)
             return holders
 
-        in_turn = sorted(pair, key=lambda store: (self.is_down(store), self._stores.crowding(store)))
+        in_turn = sorted(pair, key=lambda store: (self._stores.paths.comes_last(store), self._stores.crowding(store)))
         try:
             return (await hedger.ask(in_turn, attempt, _size(parts))).popitem()[1]
         except Problem:

@@ -20,7 +20,7 @@ class Returner:
     def __init__(self, machine: str, placement: Placement, stores: Stores, usage: Usage) -> None:
         self._machine, self._placement, self._stores, self._usage = machine, placement, stores, usage
         first_guess = _FIRST_GUESS_BYTES_PER_S[placement]
-        self._hedger = Hedger(2.0, stores.is_down, first_guess, stores.crowding, shares_a_link=True)
+        self._hedger = Hedger(stores.paths, 2.0, first_guess, shares_a_link=True)
 
     async def store_slices(self, scan_id: str, slices: Sequence[Packed], priority: Priority) -> list[Record]:
         """The bytes leave this worker once. Raises a 503 if no two machines could sync them.

@@ -195,7 +195,8 @@ def redirect(
     held = Counter(store for other in others.values() for store in other.holders)
 
     def rank(name: str) -> tuple[bool, bool, int, float]:
-        return fleet.stores[name].node.zone != "tier", not fleet.stores[name].hears_us, -held[name], random.random()
+        is_doubtful = name in fleet.lagging or not fleet.stores[name].hears_us
+        return fleet.stores[name].node.zone != "tier", is_doubtful, -held[name], random.random()
 
     holders.sort(key=rank)
     beside = [blob_name(p, r.digest) for p, r in others.items() if holders[0] in r.holders or not r.holders]

@@ -206,6 +206,8 @@ class Fleet:
         self.stores_down: list[str] = []
         self._unable: list[str] = []
         """The stores that say that they take no writes."""
+        self.lagging = set[str]()
+        """The stores at which other stores' transfers keep being outrun. Readers get the other copy."""
         self.crowding: dict[str, float] = {}
         """As in `WorkerOrders`."""
         self.hold_s = self._idle_hold_s = HEARTBEAT_S
@@ -256,6 +258,9 @@ class Fleet:
         if worker.gone:  # Its reports may overtake each other, and a witness has only its first figures.
             latest = max(report, worker.report, key=lambda report: report.cpu_s)
             report, worker.leases, worker.has_news = replace(latest, leaving=True), {}, True
+        elif report.last_tasks is not None:
+            worker.leases = {task: lease for task, lease in worker.leases.items() if task in report.last_tasks}
+            worker.revoked |= {it.task for it in report.tasks} - report.last_tasks
         self.meters.worker_reported(worker.report, report)
         worker.is_starved = 2 * (report.usage.starved_s - worker.report.usage.starved_s) > self.now_s - worker.heard_s
         worker.report, worker.heard_s = report, self.now_s
@@ -291,6 +296,7 @@ class Fleet:
         self.usual_pause_s = statistics.median_low([worker.paused_s for worker in self.healthy_workers()] or [0])
         self.stores_down = [name for name, store in self.stores.items() if self.now_s - store.heard_s > STORE_DOWN_S]
         self._unable = [name for name, store in self.stores.items() if store.report and not store.report.takes_writes]
+        self.lagging = {name for store in self.tier_in_use() if store.report for name in store.report.lagging}
         self._judge_crowding(elapsed_s)
         busy = sum([1 if worker.leases else 1 / 8 for worker in self.workers.values()])  # Each tick looks at them all.
         self.hold_s = min(_LONGEST_HOLD_S, max(HEARTBEAT_S, busy / _BUSY_REPORTS_PER_S))
@@ -349,15 +355,15 @@ class Fleet:
         return [w for w in self.workers.values() if now_s <= w.lost_s and not (w.gone or w.set_aside)]
 
     def workers_in_use(self) -> list[Worker]:
-        healthy = self.healthy_workers()
-        return [worker for worker in healthy if worker.report.name not in self.draining] if self.draining else healthy
+        return [w for w in self.healthy_workers() if w.report.last_tasks is None and w.report.name not in self.draining]
 
     def link_users(self) -> list[Worker]:
         return [worker for worker in self.workers_in_use() if worker.report.behind_link]
 
     def workers_counted_on(self) -> list[Worker]:
         """For admission. One that has just left is taken to be restarting, until its leases would have run out."""
-        left = {w.report.name: w for w in self.workers.values() if w.gone and self.now_s - w.heard_s <= LEASE_S}
+        stopping = (w for w in self.workers.values() if w.gone or w.report.last_tasks is not None)
+        left = {w.report.name: w for w in stopping if self.now_s - w.heard_s <= LEASE_S}
         in_use = self.workers_in_use()
         return in_use + [left[name] for name in sorted(left.keys() - self.draining - {w.report.name for w in in_use})]
 

@@ -84,6 +84,8 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     """The stores and coordinators of its configuration, but for those that it cannot call."""
     answering: frozenset[str] | None = None
     """Those of them that have answered it since either last started or failed."""
+    lagging: frozenset[str] = frozenset()
+    """The stores at which its transfers keep being outrun."""
     members: str = ""
     """The digest of the `Changes` that it knows."""
     node: StoreNode | None = None

@@ -83,6 +83,8 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     kept: dict[str, list[tuple[int, int]]] = {}
     """By the id of each scan in its cache: the ranges of the detector's rows that it has of nearly every frame."""
     is_ephemeral: bool = False
+    last_tasks: frozenset[Task] | None = None
+    """Set once it is told to stop. It keeps only these, and takes no others."""
     leaving: bool = False
     """This is its last report."""
     has_crashed: bool = False
@@ -94,9 +96,10 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     fails_own_test: bool = False
     reaches: frozenset[str] | None = None
     answering: frozenset[str] | None = None
+    lagging: frozenset[str] = frozenset()
     members: str = ""
     cpus: tuple[str, int] | None = None
-    """These four are as in `StoreReport`."""
+    """These five are as in `StoreReport`."""
     rack: str | None = None
 
     def runs(self, engine: str) -> bool:

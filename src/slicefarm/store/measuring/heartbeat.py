@@ -139,6 +139,7 @@ async def keep_reporting(
             sent_at=outbox.now(),
             reaches=frozenset(stores.greeter.reached | leader.greeter.reached),
             answering=stores.greeter.answering | leader.greeter.answering | {node.name},
+            lagging=stores.paths.lagging,
             members=stores.members.digest,
             node=node,
             nodes=Nodes.of(stores.members.nodes) if is_at_odds else None,

@@ -40,7 +40,7 @@ class CopyWriter:
         self.disk_bytes, self.disk_busy = 0, Stopwatch()
         self._early_bytes, self._early_written, self._next_early = 0, Bell(), asyncio.Lock()
         pool.on_busy = self.disk_busy.set_running
-        self._hedger = Hedger(is_down=stores.is_down, crowding=stores.crowding, is_eager=True)
+        self._hedger = Hedger(stores.paths, is_eager=True, own_name=node.name)
         self.suspects = self._hedger.suspects
         self._domains_without = functools.lru_cache(1)(
             lambda down, _: failure_domains(stores.members, set(stores.members.in_zone(node.zone)) - down)
@@ -85,7 +85,7 @@ class CopyWriter:
         stores = hedger.best_first([s for s in self._stores.members.in_zone(self._node.zone) if s not in sealed])
         stores.sort(key=lambda s: (hedger.suspects(s), s != self._node.name, s != peer))
         # A draining store comes after a slow one, which would keep it filling. The orders list it as down, too.
-        stores.sort(key=lambda s: (self._stores.is_down(s) and s not in draining, s in draining))
+        stores.sort(key=lambda s: (self._stores.paths.is_down(s) and s not in draining, s in draining))
 
         async def watched(store: str) -> None:
             self.partners.watch_upload()

@@ -24,6 +24,7 @@ from slicefarm.model.versions import SECOND_RECEIPTS
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
 from slicefarm.net.loops import run_together
+from slicefarm.net.paths import Paths
 from slicefarm.net.server import message_response, read_message
 from slicefarm.net.tasks import all_of
 from slicefarm.store.saving.commits import Commit, Saved
@@ -46,7 +47,7 @@ class Receipts:
         self._path, self._older = Path(node.data_dir, "receipts"), Path(node.data_dir, "receipts.old")
         self._saves, self._appends = Batcher(self._save_all, overtake_after_s=0), Batcher(self._append_all)
         self._complaints = Complaints(logging.getLogger(__name__))
-        self._hedger = Hedger(is_down=writer.suspects)  # What it learns has no say in where frames go.
+        self._hedger = Hedger(Paths(writer.suspects))  # What it learns has no say in where frames go.
 
     def routes(self) -> list[web.RouteDef]:
         return [web.post("/receipts", self._look_up), web.post("/second-receipts", self._keep_for_peer)]

@@ -72,6 +72,10 @@ _WARNINGS = {
     "taking_over": ("{names} has just taken over, and nodes are still reporting in.", "Wait a few seconds."),
     "slow_ledger_disk": ("The ledger's disk is slow at {names}.", "Stop what else uses it, or give it a quicker one."),
     "slow_store": ("The disk is slow at {names}.", "Stop what else uses it, or drain that store."),
+    "store_lags": (
+        "A store completes transfers far later than the others, so they go elsewhere: {names}.",
+        "Check its network and its disk. It gets its share again once it keeps up.",
+    ),
     "slow_link": ("A link is slow: {names}.", "Check its cards, cables and switches, and what else uses it."),
     "repairing": (
         "Some data may be on one machine only, while copies are checked and made again.",

@@ -1,0 +1,46 @@
+# One judgement of the paths to the stores
+
+**Problem.** A store whose link trickled cost a scan 12 to 65 s, where a dead one costs a second. Every caller had a hedge, but each paid for it from a budget of a few, which the first moment used up.
+Each kind of request also had to find the sick store by itself, and forgot it after 3 s. The client had two more mechanisms of its own, the readers one, and the fetcher one.
+
+**Decision.** `net/paths.py` keeps one record for each path of a node or client, and all its hedgers share it. The only evidence against a path is silence, or a race that it has lost.
+
+| Evidence | Verdict |
+|---|---|
+| A path's rate, against the others' latest | Not built. Reads from memory, a disk and the archive differ a hundredfold, and so do slices of different priorities. A re-run's stores would look sick beside a live scan's |
+| Trial transfers of noise | Not built. They pass a slow disk, and a client may not make them |
+| The leader's verdict, sent to all | Only for readers, who may ask just once. A store that nobody uses cannot show that it has recovered |
+| **The same work ended in a third of the time elsewhere, and this path has completed nothing like it since** | Chosen. It compares like with like, and overload slows both |
+
+A strike frees the path's overdue transfers from the budget. A trial is real work that is hedged after 0.15 s, so it costs no more than that.
+At first one trial cleared a path. One that lost a fifth of its packets then kept clearing itself, and health did not name it.
+The due time is taken from the *other* peers, or a store that had a third of the samples would set its own.
+
+It replaced `client/stragglers.py`, the client's choice by faults, the readers' distrust, the fetcher's slowness and each hedger's avoidance. Greetings stay, since they find a broken path while there is no work.
+
+## Figures
+
+These are from the cluster of [sick-nodes](sick-nodes.md), on four cores of a busy machine. **Each is one run**, in seconds.
+
+| One store | Tail before | After | Longest acknowledgement before | After | Health names it after |
+|---|---|---|---|---|---|
+| Is sound | 0.8 | 0.9 | 0.2 | 0.4 | |
+| Has a link 100 times slower | 12.2 | 1.3 | 9.0 | 0.9 | 4 (it was 14) |
+| Has one 30 times slower | | 2.6 | | 0.4 | 4 |
+| Loses a fifth of its packets | | 2.4 | | 1.5 | 12 |
+| Is cut off from the workers | | 0.9 | | 0.5 | 7 |
+
+## The long tail beside a cut-off store
+
+It was seen once at 34.7 s, and now three times at 4 to 11 s. The suspected wait for a peer was a wrong guess: ending it changed nothing.
+A cut-off store went on taking early parts, so some rows had theirs only there. At the end it refused to join them, and a worker waits 3 s for a store that refuses, for each batch of rows.
+Such a store now answers that it lacks the drafts. The rows begin again elsewhere at once.
+
+## Repeats
+
+In the simulator, with all disks at 0.2 s a sync or one of them at twice that, under 2% of the frames are sent twice, and no store is named.
+With stalls of about a second on every store now and then, it was 2.5 to 7%. Those hedges won, and a hedge that wins gets three quarters of its price back.
+
+Whether this shortens the slowest acknowledgements at full size was not measured.
+
+**Tests.** `tests/net/test_paths.py` and `tests/system/test_sick_paths.py`.

@@ -17,7 +17,8 @@ These are the longest waits for an acknowledgement, in seconds, on the cluster o
 - **Large pings.** Callers chose their member by a ping that passed the broken path.
 
 With a fifth of the leader's packets lost, frames still waited for 10.8 s, since its trials seldom timed out for both followers at once.
-So a prod now carries the followers' round trip to each other, and a leader whose own are far longer hands over. That wait fell to 2.1 s.
+So a prod now carries the followers' round trip to each other, and a leader whose own are far longer hands over. That wait fell to 2.1 and 4.9 s.
+The tails were still 6 and 8 s. The leading coordinator was on that machine too, and no rule moves it while most of its answers arrive.
 
 ## A coordinator that has given way
 
@@ -32,7 +33,7 @@ We promise that one dead machine stops nothing, and that one old disk loses noth
 - In run B, b loses power at t, and a's disk is snapshotted. The first promise has a and c go on, and they acknowledge a write. Then both lose power. Machine b comes back, and a on its snapshot.
 
 Afterwards a and b have the same bytes in both runs, and get the same messages, so any rule acts alike in both. If it serves A, it serves B without the write, although only one disk is old.
-The operator knows whether a disk was reverted, and `serve-without` is how they say so. The ledger's refusal, which health shows, now has that command.
+The operator knows whether a disk was reverted, and `serve-without` is how they say so. Health and the ledger's refusal now name that command.
 
 The proof leaves a way out only where the stores' disks cannot go back together with the ledger's. Every write would then have to wait for marks on two machines. That was not built, since nothing can check that premise.
 

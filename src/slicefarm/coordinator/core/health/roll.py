@@ -63,13 +63,15 @@ class RollCall:
         """Why no coordinator can lead, if this one can tell."""
         if self.caller and len(self.ledgers) <= self.voters // 2:
             down = Names(lacking := self.roles(config)[1].down)
-            silent = Names([name for name in lacking if name not in self.answering])
+            silent = Names(away := [name for name in lacking if name not in self.answering])
             waiting = Names([name for name in lacking if name in self.answering])
+            command = f" After a power cut, `slicefarm serve-without {' '.join(away)} --config FILE` goes on at once."
             return (
                 f"The cluster has stopped, because the ledger lacks {down['member']}, unless only {self.caller} is "
                 f"cut off from {down['them']}."
                 + (f" Start {silent['names']} again, or ask another coordinator." if silent["names"] else "")
                 + (f" Running, but not serving: {waiting['names']}. Each logs why." if waiting["names"] else "")
+                + command * (0 < len(away) < len(self.answering))
             )
         return None
 

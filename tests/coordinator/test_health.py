@@ -258,7 +258,11 @@ def test_a_ledger_member_with_a_slow_disk_is_up_but_stands_in_for_no_other(voter
     [
         ([], "Start l0, l1, l2 again, or ask another coordinator."),
         (["l1"], "Start l0, l2 again, or ask another coordinator. Running, but not serving: l1. Each logs why."),
-        (["l0", "l1"], "After a power cut, `slicefarm serve-without l2 --config FILE` goes on at once."),
+        (
+            ["l0", "l1"],
+            "Start l2 again, or ask another coordinator. Running, but not serving: l0, l1. Each logs why. "
+            "After a power cut, `slicefarm serve-without l2 --config FILE` goes on at once.",
+        ),
         (["l0", "l1", "l2"], "Running, but not serving: l0, l1, l2. Each logs why."),
     ],
 )

@@ -124,6 +124,7 @@ describe it as it is.
 - [frames-of-zeros](frames-of-zeros.md): Why the cluster skips frames of zeros, as files do.
 - [zingers-and-flats](zingers-and-flats.md): Taking out zingers, and following a beam that changes.
 - [steps](steps.md): One seam for corrections, ours and a beamline's own.
+- [geometry](geometry.md): One map for a tilt, shifts and a lens.
 - [rings](rings.md): Removing rings while the scan runs.
 - [phase-retrieval](phase-retrieval.md): Paganin's filter on tasks that hold only some rows.
 - [consistency-check](consistency-check.md): Checking a scan against its own frames.

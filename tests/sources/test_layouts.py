@@ -96,6 +96,25 @@ def test_motion_of_unknown_size_is_noted_and_motion_along_the_beam_is_harmless(h
     assert Read(h5).notes == ""
 
 
+@pytest.mark.parametrize(("system", "field"), [("McStas", "x_translation"), ("ESRF", "y_translation")])
+def test_moves_in_a_named_system_become_shifts_but_a_helix_is_refused(h5, system, field):
+    def read(field, places):
+        with h5py.File(moved(h5, field, places), "a") as file:
+            file["entry0000"].attrs["NeXus_Coordinate_System"] = system
+        return Read(h5)
+
+    found = read(field, 5 + np.arange(12) % 3 * 0.002)
+    assert found.settings.shifts_px == tuple((-(k % 3), 0) for k in range(12))
+    assert "recorded moves, of up to 2 pixels, are undone" in found.notes
+    with pytest.raises(Problem, match="Helical"):
+        read("y_translation" if system == "McStas" else "z_translation", STACK_ANGLES * 1e-3)
+
+
+def test_given_shifts_take_the_place_of_recorded_moves(h5):
+    shifts = tuple((0.5 * k, 0) for k in range(12))
+    assert Read(moved(h5, "x_translation", STACK_ANGLES), shifts_px=shifts).settings.shifts_px == shifts
+
+
 def test_a_dxchange_scan_that_says_it_is_helical_is_refused(h5):
     with pytest.raises(Problem, match="helical"):
         Read(dxchange(h5, {"process/acquisition/scan_type": [b"Helical"]}))

@@ -12,11 +12,13 @@ import h5py
 import numpy as np
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from slicefarm import Client
 from slicefarm.sources.dxchange import write_dxchange
 from tests.engine.steps import examples
 from tests.engine.steps.scans import SMALL, Held, error
+from tests.engine.steps.test_moving import LENS, SHIFTS, Blobs
 from tests.system.commands import refusal, slicefarm, succeeds
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import Scan, random_scan
@@ -148,3 +150,37 @@ def test_a_series_has_its_steps_in_every_volume(installed, farm_of_one):
     alone = Scan("", whole.settings | second, whole.frames | {"projections": whole.frames["projections"][12:]})
     with Client.from_file(farm_of_one.file) as client:
         assert client.volume(f"{scan.name}/volumes/1").tobytes() == alone.reference.tobytes()
+
+
+def test_shifts_and_a_lens_give_the_slices_and_the_report_of_one_machine(start_farm, tmp_path, monkeypatch):
+    farm, flags = start_farm(workers=2), ("--shifts", "shifts.txt", "--distortion", "lens.txt", "--remove-rings")
+    monkeypatch.setenv("SLICEFARM_CLUSTER", str(farm.file))
+    monkeypatch.chdir(tmp_path)
+    scan = Blobs(SHIFTS, LENS)
+    scan.settings = replace(scan.settings, center=None)
+    write_dxchange(scan, Path("scan.h5"))
+    np.savetxt("shifts.txt", SHIFTS)
+    factors = (f"factor{power} = {factor}" for power, factor in enumerate(LENS.factors))
+    Path("lens.txt").write_text("\n".join([f"xcenter = {LENS.xcenter}", f"ycenter = {LENS.ycenter}", *factors]))
+    succeeds("reconstruct", "scan.h5", "--out", "alone.npy", *flags)
+    succeeds("submit", "scan.h5", "--scan", "g/live", *flags)
+    succeeds("submit", "scan.h5", "--scan", "g/plain", "--trust-angles")
+    succeeds("rerun", "g/plain", "later", "--rows", "30:33", *flags)
+    succeeds("export", "g/live", "slices.h5")
+    succeeds("export", "g/live", "frames.h5", "--frames")
+    succeeds("reconstruct", "frames.h5", "--out", "again.npy")
+    alone, report = np.load("alone.npy"), json.loads(Path("alone.recipe.json").read_text())["report"]
+    with Client.from_file(farm.file) as client:
+        assert client.volume("g/live").tobytes() == alone.tobytes() == np.load("again.npy").tobytes()
+        assert client.volume("g/later").tobytes() == alone[30:33].tobytes()
+        assert (client.report("g/live").center, client.report("g/live").findings) == (report["center"], [])
+        assert client.report("g/live").move_x_px == pytest.approx(report["move_x_px"], abs=0.5)
+
+
+def test_a_scan_with_corrections_has_previews_before_it_can_be_summed(installed, farm_of_one):
+    shifts = [[k % 3, -k % 2] for k in range(12)]
+    farm_of_one.open(scan := random_scan(rows=24, shifts_px=shifts, remove_rings=True, steps=["blur_rows"]))
+    farm_of_one.send(scan, scan.slots[:-1])
+    with Client.from_file(farm_of_one.file) as client:
+        eventually(lambda: farm_of_one.ask("GET", f"{scan_path(scan.name)}/previews/9").ok)
+        assert client.preview(scan.name, 9).image.any()

@@ -48,6 +48,7 @@ class Choices:
             raise invalid("--stride is for a series. Give --window too.")
         for lender in self.named_lenders:
             scan_path(lender)
+        angles_deg = tuple(range(len(self.recipe.get("shifts_px", ())) or 1))
         ScanSettings(  # Of the size that allows the most.
             rows=MAX_SIDE,
             columns=min(max(self.recipe.get("slice_width") or MAX_SIDE, 2), MAX_SIDE),
@@ -56,7 +57,9 @@ class Choices:
             fps=1 if self.fps is None else self.fps,
             deadline_s=self.deadline_s,
             **self._rotation(
-                Geometry(turning=(0, 180 / self.window, self.window)) if self.window else Geometry(angles_deg=(0,))
+                Geometry(turning=(0, 180 / self.window, self.window))
+                if self.window
+                else Geometry(angles_deg=angles_deg)
             ),
             **self.recipe,
         )

@@ -155,7 +155,7 @@ def _read(name: str, value: Any) -> Any:
 
 
 def flag_of(name: str) -> str:
-    return "--step" if name == "steps" else "--" + name.replace("_", "-")
+    return "--" + {"steps": "step", "shifts_px": "shifts"}.get(name, name).replace("_", "-")
 
 
 def _varied(text: str) -> dict[str, tuple[float, ...]]:
@@ -172,7 +172,14 @@ def _numbers(flag: str, text: str) -> tuple[float, ...]:
         raise invalid(f"{flag} has {text[:80]!r}. Give numbers with commas between, such as 1,0.05.") from None
 
 
+def _geometry(name: str, path: str) -> Any:
+    from slicefarm.sources.files import geometry_text  # With numpy, which most commands do without.
+
+    return (geometry_text.read_shifts if name == "shifts_px" else geometry_text.read_lens)(Path(path))
+
+
 _READERS: dict[str, Callable[[Any], Any]] = {
+    **{name: functools.partial(_geometry, name) for name in ("shifts_px", "distortion")},
     "beam_hardening": functools.partial(_numbers, "--beam-hardening"),
     "steps": lambda texts: tuple(map(Step.of, texts)),
 }

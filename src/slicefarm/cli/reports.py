@@ -81,6 +81,8 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         ["Slices", f"{status.final_slices:,} of {slices:,} final{size}"],
         ["Centre", _center(recipe, status)],
         ["Tilt", f"{settings.tilt_deg:g} degrees are corrected" if settings.tilt_deg else ""],
+        ["Shifts", "undone" * bool(settings.shifts_px)],
+        ["Lens", "its distortion is undone" * bool(settings.distortion)],
         ["Binning", f"{settings.bin} x {settings.bin}" if settings.bin > 1 else ""],
         ["Filter", settings.filter + ", sharp" * settings.sharp + ", with ring removal" * settings.remove_rings],
         ["Rings", f"strength {settings.ring_strength:g}" if settings.ring_strength else ""],

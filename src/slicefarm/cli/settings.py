@@ -18,7 +18,7 @@ _NUMBERS_FRAMES = {
     "turn",
     *(name for name, (kind, about) in SETTINGS.items() if (kind, about.panel) == (Numbers, FRAMES)),
 }
-_OFF = {"paganin": 0.0, "closing_flats": 0, "beam_hardening": (), "steps": ()}
+_OFF = {"paganin": 0.0, "closing_flats": 0, **dict.fromkeys(("shifts_px", "distortion", "beam_hardening", "steps"), ())}
 """A recipe has None for these, which would leave them as they are in a re-run."""
 
 

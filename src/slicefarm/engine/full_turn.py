@@ -22,6 +22,7 @@ def check_geometry(settings: ScanSettings) -> None:
     """Refuses a scan that could only be reconstructed wrongly."""
     check_optics(settings, settings.columns)
     settings.require_plain_turn()
+    settings.geometry.require_unfolded()
     if settings.center is not None:
         check_axis(settings, settings.center)
 

@@ -18,7 +18,7 @@ def can_measure_noise(settings: ScanSettings) -> bool:
     A correction that changes the noise in a way that it cannot tell must make this false.
     """
     has_enough = min(settings.columns // settings.bin, settings.chosen.angles) >= _LEAST_SIDE
-    is_changed = settings.steps or (settings.paganin and settings.corrections)
+    is_changed = settings.steps or settings.is_mapped or (settings.paganin and settings.corrections)
     return has_enough and not is_changed and not isinstance(settings, AsIn10)
 
 

@@ -5,6 +5,8 @@ commands that reconstruct, and a part of what is recorded with results and expor
 """
 
 import difflib
+import itertools
+import math
 import re
 from collections.abc import Collection, Iterable, Mapping
 from typing import TYPE_CHECKING, Annotated, Any, Literal, NamedTuple, cast, get_args
@@ -12,6 +14,7 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal, NamedTuple, cast, get
 import msgspec
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.lens import Lens
 from slicefarm.model.steps import MOST_STEPS, Step, at_stage
 
 FilterName = Literal["ramlak", "shepp", "hann", "parzen"]
@@ -50,6 +53,14 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
     ] = 0.0
     """It cut a phantom's error from 0.21 to 0.03 at 5 degrees. It is off because tasks must fetch margins, and a wrong
     value blurs. Turn it on when the report finds a tilt. See journal/binning-and-tilt.md."""
+    shifts_px: Annotated[
+        tuple[tuple[float, float], ...] | None,
+        About("How far each projection's picture has moved: in columns, and in rows.", off="none", metavar="FILE"),
+    ] = None
+    distortion: Annotated[
+        Lens | tuple[()] | None, About("A lens's radial distortion, as Discorpy saves it.", off="none", metavar="FILE")
+    ] = None
+    """These two cut a phantom's error from 0.4 and 0.2 to 0.1. Give them if you have them. See journal/geometry.md."""
     bin: Annotated[int, About("Join so many rows and columns into one, for a quick trial. Usually 1.", (1, 8))] = 1
     """At 2, the sums take a third of the time and slices an eighth of the room. It is off because it loses detail. Turn
     it on for trials, and for noisy scans. See journal/binning-and-tilt.md."""
@@ -140,6 +151,15 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
         return cast("tuple[Step, ...]", self.steps or ())
 
     @property
+    def lens(self) -> Lens | None:
+        return self.distortion or None
+
+    @property
+    def is_mapped(self) -> bool:
+        """Its slices' lines do not keep to the detector's pixels."""
+        return bool(self.shifts_px or self.distortion)
+
+    @property
     def corrections(self) -> list[str]:
         """The names of those that are asked for. With any, the frames pass through engine/steps."""
         return [name for name in CORRECTIONS if getattr(self, name)]
@@ -147,7 +167,7 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def removes_rings_first(self) -> bool:
         """In front of the other corrections, and not in the sum behind them."""
-        return bool(self.ring_method or (self.remove_rings and self.paganin and self.corrections))
+        return bool(self.ring_method or (self.remove_rings and (self.shifts_px or (self.paganin and self.corrections))))
 
     @property
     def holds_sinograms(self) -> bool:
@@ -164,8 +184,8 @@ SETTINGS: dict[str, tuple[Any, About]] = {name: get_args(kind) for name, kind in
 """The type of each, and what else is known of it."""
 QUANTITIES = [name for name, (kind, _) in SETTINGS.items() if kind in (float, float | None) and name != "center_guess"]
 """The settings that are real numbers."""
-CORRECTIONS = ("ring_method", "beam_hardening", "steps")
-_MOST_COEFFICIENTS = 10
+CORRECTIONS = ("shifts_px", "distortion", "ring_method", "beam_hardening", "steps")
+_MOST_COEFFICIENTS, _MOST_SHIFT = 10, 16_384
 COUNTING = {"flats": ("skip_flats", "closing_flats"), "darks": ("skip_darks",)}
 """The settings that count one kind of frame, and so mean nothing once other frames take its place."""
 
@@ -207,6 +227,18 @@ def with_number(settings: Processing, name: str, number: float) -> dict[str, Any
 
 def take_corrections(settings: Changes) -> None:
     """Checks them. A program may give any sequences, and steps as text."""
+    if isinstance(settings.distortion, Mapping):
+        msgspec.structs.force_setattr(settings, "distortion", Lens(**settings.distortion))
+    if isinstance(shifts := settings.shifts_px, Iterable):
+        try:
+            if not isinstance(shifts, tuple) or any(list(map(type, pair)) != [float, float] for pair in shifts[:1]):
+                shifts = tuple((float(one), float(other)) for one, other in shifts)
+            is_near = math.hypot(*itertools.chain(*shifts)) <= _MOST_SHIFT  # A takeover loads many, so this is quick.
+        except (TypeError, ValueError) as error:
+            raise invalid(f"shifts_px must be two numbers for each projection: {error}.") from None
+        for shift in () if is_near else itertools.chain(*shifts):
+            require_within("A shift in shifts_px", shift, -_MOST_SHIFT, _MOST_SHIFT)
+        msgspec.structs.force_setattr(settings, "shifts_px", shifts)
     if settings.steps:
         if isinstance(settings.steps, str):
             raise invalid(f"steps is a list, such as [{settings.steps[:100]!r}].")

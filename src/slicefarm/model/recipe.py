@@ -153,7 +153,8 @@ class Sweep(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
         if not self.setting:
             return settings.changed({"center": self.centers[len(self.centers) // 2]})
         # No value's checks or margins depend on the angles, and going through 30,000 for each would take seconds.
-        one_view = settings.first_volume.changed({"angles_deg": (0.0,), "turn": None, "skip_projections": ()})
+        few = {"angles_deg": (0.0,), "turn": None, "skip_projections": (), "shifts_px": settings.shifts_of([0])}
+        one_view = settings.first_volume.changed(few)
         each = {value: self.at(one_view, value) for value in self.values}
         for one in each.values():
             check_optics(one, one.columns)

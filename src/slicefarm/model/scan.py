@@ -14,6 +14,8 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import force_setattr, replace
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.geometry import Geometry
+from slicefarm.model.lens import Lens
 from slicefarm.model.metadata import ScanMetadata, checked
 from slicefarm.model.output import MAX_SIDE as MAX_SIDE
 from slicefarm.model.output import MAX_SIDE_IN_0_8, OutputGeometry
@@ -81,6 +83,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     """None becomes unset, and so is left out of answers. Clients of 0.8.0 refuse the field."""
     tolerance: float | UnsetType | None = UNSET  # type: ignore[assignment]
     """Likewise, since earlier releases take only a number. `rms_tolerance` is always one."""
+    shifts_px: tuple[tuple[float, float], ...] | UnsetType | None = UNSET  # type: ignore[assignment]
+    distortion: Lens | tuple[()] | UnsetType | None = UNSET  # type: ignore[assignment]
     ring_method: Literal["average", "sorting"] | UnsetType | None = UNSET  # type: ignore[assignment]
     beam_hardening: tuple[float, ...] | UnsetType | None = UNSET  # type: ignore[assignment]
     steps: tuple[Step | str, ...] | UnsetType | None = UNSET  # type: ignore[assignment]
@@ -147,6 +151,13 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
             f"For frames of {self.rows} x {self.columns}, bin", self.bin, 1, min(self.rows, self.columns // 2)
         )
         require_within("closing_flats", self.closing_flats or 0, 0, self.flats)
+        if self.shifts_px and (count := len(self.shifts_px)) != self.angles:
+            where = (
+                f"It ends before line {count + 1:,}"
+                if count < self.angles
+                else f"It goes on at line {self.angles + 1:,}"
+            )
+            raise invalid(f"shifts_px has {count:,} lines of numbers for the {self.angles:,} projections. {where}.")
         decay_pixels(self)
         drop_repeats(self)
         self._check_selection()
@@ -262,6 +273,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         return replace(
             self,
             angles_deg=angles,
+            shifts_px=self.shifts_of(left["projections"]),
             flats=len(left["flats"]),
             darks=len(left["darks"]),
             closing_flats=self.closing_flats and sum(k >= self.flats - self.closing_flats for k in left["flats"]),
@@ -270,6 +282,9 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
             blank_projections=moved_up(self.blank_projections or ()) or UNSET,
             **skips,
         )
+
+    def shifts_of(self, projections: Iterable[int]) -> tuple[tuple[float, float], ...]:
+        return tuple(self.shifts_px[number] for number in projections) if self.shifts_px else ()
 
     def changed(self, recipe: Mapping[str, Any]) -> "ScanSettings":
         if self.is_series:
@@ -325,12 +340,15 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     @functools.cached_property
     def margin_rows(self) -> int:
         """A slice is made from its own bin of rows, and from up to this many above it and below it."""
-        return self._even_margin + most_margin(self.own_steps)
+        return self.phase_rows + self.geometry.margin_rows + most_margin(self.own_steps)
 
     @functools.cached_property
-    def _even_margin(self) -> int:
-        climb = self.columns / self.bin / 2 * math.tan(math.radians(abs(self.tilt_deg)))
-        return phase_margin(decay_pixels(self) / self.bin) + (math.ceil(climb) + 1 if climb else 0)
+    def phase_rows(self) -> int:
+        return phase_margin(decay_pixels(self) / self.bin)
+
+    @functools.cached_property
+    def geometry(self) -> Geometry:
+        return Geometry.of(self, self.rows, self.columns)
 
     def band_rows(self, slices: float) -> float:
         """About how many rows are read for so many slices."""
@@ -338,7 +356,9 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     def with_margins(self, slices: range) -> range:
         """The detector's rows that these slices are made from."""
-        rows = widened(rows_for(self.own_steps, slices, self.slices), self._even_margin, self.slices)
+        rows = widened(
+            self.geometry.rows_for(rows_for(self.own_steps, slices, self.slices)), self.phase_rows, self.slices
+        )
         return range(self.bin * rows.start, self.bin * rows.stop)
 
     @property

@@ -3,7 +3,7 @@
 import contextlib
 import math
 from bisect import bisect_left
-from collections.abc import Sequence
+from collections.abc import Sequence, Sized
 from typing import TYPE_CHECKING
 
 from msgspec import UNSET
@@ -30,6 +30,8 @@ def check_series(series: "ScanSettings", most_window: int) -> None:
         raise invalid("Give either angles_deg, for one volume, or angle_step_deg and the rest, for a series.")
     if series.turn is not None or any(getattr(series, name) for name in NOT_FOR_SERIES):
         raise invalid(f"A series takes none of turn, {', '.join(NOT_FOR_SERIES)}.")
+    if isinstance(series.shifts_px, Sized) and len(series.shifts_px):
+        raise invalid("A series takes no shifts_px, since its projections are not counted. Leave out that, or window.")
     require_within("angle_start_deg", series.angle_start_deg or 0, -1e5, 1e5)
     require_within("The size of angle_step_deg", abs(series.angle_step_deg or 0), 1e-6, 360)
     require_within("max_projections", series.max_projections or 0, 1, MAX_PROJECTIONS)

@@ -25,8 +25,8 @@ _RETRIEVING, _RETRIEVING_MARGIN = 0.5, 0.2
 """Phase retrieval's cost for a task's own row and for one of its margins, as a share of that of adding a row."""
 _RESAMPLING, _TILTING = 0.1, 0.3
 """Likewise, of taking in a row of the detector to bin or straighten it, and of straightening a slice's line."""
-_SEAM, _SORTING = 0.3, 1.0
-"""Likewise, of a line's way through the corrections, and of ring removal by sorting."""
+_SEAM, _MOVING, _SORTING = 0.3, 0.4, 1.0
+"""Likewise, of a line's way through the corrections, of undoing shifts and a lens, and of ring removal by sorting."""
 
 
 class Speed(msgspec.Struct, frozen=True, array_like=True):
@@ -51,6 +51,7 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
         if settings.bin > 1 or settings.tilt_deg:
             work += settings.band_rows(rows) * settings.bin * _RESAMPLING + rows * _TILTING * bool(settings.tilt_deg)
         work += (rows + 2 * settings.margin_rows) * _SEAM * bool(settings.corrections)
+        work += rows * _MOVING * settings.is_mapped
         of_steps = _samples_of(settings, "projection") * (rows + settings.margin_rows) / BLOCK_ROWS
         by_engine_s = (work * self._samples_a_line(settings) + of_steps) * angles / self.samples_per_s
         return max(by_engine_s, settings.updates(rows, angles) / self.updates_per_s)

@@ -30,6 +30,7 @@ from slicefarm.model.sectors import late_flats
 from slicefarm.worker.fetching import Pixels
 from slicefarm.worker.job import Job
 from slicefarm.worker.known_scan import KnownScan
+from slicefarm.worker.unmoving import Unmoving
 from slicefarm.worker.weighing import Scales
 
 log = logging.getLogger(__name__)
@@ -57,6 +58,8 @@ class _Watch:
         self.heft: asyncio.Future[Heft | None] | None = None
         self._milestones = milestones(settings.chosen) if rows else []
         self._places = [(row - job.task.start + job.first_slice) * settings.bin - job.band.start for row in rows]
+        own = [job.band.start + place for place in self._places]
+        self._unmoving = Unmoving(job.scan.detector, job.band, own) if settings.is_mapped else None
         used = ((kind, index) for kind in FRAME_KINDS if rows for index in settings.used(kind))
         self._kinds = {settings.position(kind, index): kind for kind, index in used}
         in_order = job.scan.frame_order(closes_late=bool(late_flats(settings))) if rows else []
@@ -116,7 +119,10 @@ class _Watch:
 
     def feed(self, frames: Mapping[int, Pixels], settings: ScanSettings) -> None:
         """Frames come in any order, and are passed on in that of a sum, once the settings have their angles."""
-        if bands := {position: frames[position] for position in frames if position in self._kinds}:
+        bands = {position: frames[position] for position in frames if position in self._kinds}
+        if bands and self._unmoving:
+            self._early |= self._unmoving.lines(bands)
+        elif bands:
             lines = [unpack_bands([*bands.values()], range(place, place + 1), settings) for place in self._places]
             self._early.update(zip(bands, np.concatenate(lines, axis=1), strict=True))
         if settings.measured_angles:
@@ -163,7 +169,7 @@ class Checker:
         if not (watch := self._watches[job]).heft:
             watch.scales.feed(frames)
             if watch.scales.is_loaded and not job.scan.settings.measured_angles:
-                settings = replace(job.scan.settings, center=job.scan.declared.center)
+                settings = replace(job.scan.detector, center=job.scan.declared.center)
                 watch.heft = asyncio.get_running_loop().run_in_executor(self._thread, watch.scales.heft, settings)
         if watch.whole:
             return

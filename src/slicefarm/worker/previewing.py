@@ -67,6 +67,7 @@ _LINK_BURST_S = 0.5
 
 _Work = Callable[[], tuple[NDArray[np.float32], int]]
 """Gives the picture and its number of projections."""
+_Shifts = tuple[tuple[float, float], ...]
 _Frames = dict[FrameKind, NDArray[np.generic]]
 
 
@@ -306,7 +307,10 @@ class Previewer:
             pixels = np.concatenate([unpack_bands(list(bands.values()), rows, settings) for bands, rows in parts])
             frames["projections"] = pixels[np.argsort(positions)[-len(later) :]]
             angles_deg = _angles_deg(scan, later + earlier)
-            image = reduced(_sketched(settings, angles_deg, frames, scan.whole_slices(order.task).start, size), size)
+            shifts = settings.shifts_of(position - first for position in later + earlier)
+            image = reduced(
+                _sketched(settings, angles_deg, shifts, frames, scan.whole_slices(order.task).start, size), size
+            )
             if so_far is not None:
                 image = image + reduced(so_far, size) * (bisect_left(come, first + added) / len(come))
             return image, len(made_from)
@@ -335,7 +339,7 @@ class Previewer:
 
 
 def _sketched(
-    settings: ScanSettings, angles_deg: tuple[float, ...], frames: _Frames, first: int, size: int
+    settings: ScanSettings, angles_deg: tuple[float, ...], shifts: _Shifts, frames: _Frames, first: int, size: int
 ) -> NDArray[np.float32]:
     """What these projections add to the slice. They are those of the first angles."""
     flat_value = settings.flat_value
@@ -344,6 +348,7 @@ def _sketched(
             1e-30, float(np.nanquantile(frames["projections"][::8].astype(np.float32), _OPEN_BEAM_QUANTILE))
         )
     few, joined = _for_a_sketch(settings, angles_deg, len(frames["darks"]), len(frames["flats"]), flat_value, size)
+    few = replace(few, shifts_px=shifts)
     if coarse := joined > 1:
         frames = {kind: binned(some[:, 0].astype(np.float32), joined)[:, None] for kind, some in frames.items()}
     with engine.Threads(1) as threads:
@@ -374,6 +379,7 @@ def _for_a_sketch(
         ring_strength=None,
         ring_method=None,
         steps=None,
+        shifts_px=settings.shifts_of([0] * len(angles_deg)),
         closing_flats=None,
         center_guess=None,
         tolerance=0,

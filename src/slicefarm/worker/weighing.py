@@ -1,19 +1,19 @@
 """Where the sample is in all rows of a job, which the report needs if the checked rows differ."""
 
 import logging
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
-import numpy as np
 from msgspec.structs import replace
 
-from slicefarm.blobs.bands import unpack_bands
 from slicefarm.engine.check.whole import weigh, weighed_frames
+from slicefarm.engine.steps.detector import few_exposures
 from slicefarm.model.engines import AsIn10
 from slicefarm.model.errors import Problem
 from slicefarm.model.report import Heft
-from slicefarm.model.scan import FrameKind, ScanSettings
+from slicefarm.model.scan import ScanSettings
 from slicefarm.worker.fetching import Pixels
 from slicefarm.worker.job import Job
+from slicefarm.worker.unmoving import reading_bands
 
 log = logging.getLogger(__name__)
 
@@ -23,7 +23,8 @@ class Scales:
 
     def __init__(self, job: Job[Pixels], settings: ScanSettings) -> None:
         frames = weighed_frames(settings) if job.scan.is_checked and not isinstance(settings, AsIn10) else {}
-        self._wanted = {settings.position(kind, number) for kind, numbers in frames.items() for number in numbers}
+        wanted = [*frames.items(), *(few_exposures(settings).items() if frames and settings.is_mapped else ())]
+        self._wanted = {settings.position(kind, number) for kind, numbers in wanted for number in numbers}
         self._rows, self._band = job.task.rows, job.band
         self._slices = range(job.first_slice, job.first_slice + len(self._rows))
         self._bands: dict[int, Pixels] = {}
@@ -39,13 +40,8 @@ class Scales:
     def heft(self, settings: ScanSettings) -> Heft | None:
         """Only once, on any thread. As with a row's check, a fault in it must not cost a slice."""
         bands, self._bands, self._wanted = self._bands, {}, set()
-
-        def read_band(kind: FrameKind, numbers: Sequence[int], rows: range) -> np.ndarray:
-            own = range(rows.start - self._band.start, rows.stop - self._band.start)
-            return unpack_bands([bands[settings.position(kind, number)] for number in numbers], own, settings)
-
         try:
-            heft = weigh(settings, read_band, self._slices)
+            heft = weigh(settings, reading_bands(settings, self._band, bands), self._slices)
         except (ArithmeticError, LookupError, ValueError, Problem):
             log.exception("Rows %d to %d could not be weighed.", self._rows[0], self._rows[-1])
             return None

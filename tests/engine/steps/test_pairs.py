@@ -15,6 +15,8 @@ from msgspec.structs import replace
 from slicefarm import engine
 from slicefarm.engine.steps.trial import with_tried_steps
 from slicefarm.engine.sweeps import Sums
+from slicefarm.model.errors import Problem
+from slicefarm.model.lens import Lens
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.model.sectors import with_found_center
@@ -49,6 +51,8 @@ CORRECTIONS = {
     "projection step": ({"steps": ["scale_projection:factor=1.25"]}, 1.25, 0.01),
     "sinogram step": ({"steps": ["scale_sinogram:factor=1.25"]}, 1.25, 0.01),
     "slice step": ({"steps": ["scale_slice:factor=-3"]}, -3, 0.01),
+    "shifts": ({"shifts_px": "made to suit the scan"}, 1, 0.1),
+    "lens": ({"distortion": Lens(60, 4, (1, 0, 1e-9))}, 1, 0.1),
     "sorting": ({"ring_method": "sorting"}, 1, 0.1),
 }
 """Each with its factor on the slices, and the error that it may add."""
@@ -76,6 +80,21 @@ def scan_with(*features):
     return scan
 
 
+def corrected(scan, correction, threads):
+    """Shifts get a scan whose sample is shifted so."""
+    changes = CORRECTIONS[correction][0]
+    if correction == "shifts":
+        shifted = Held(scan.made.but(shift_px=jitter))
+        shifted.settings, scan = scan.settings, shifted
+        changes = {"shifts_px": [(shift, 0) for (shift,) in jitter(scan.made.angles)]}
+    return scan, with_tried_steps(scan.settings.changed(changes), threads.hosts)
+
+
+def jitter(times):
+    """In whole pixels, since the sample has edges that are too sharp to resample."""
+    return np.random.default_rng(0).integers(-3, 4, (len(times), 1))
+
+
 def volume(scan, settings, threads, rows=None):
     settings = settings.volume(0)
     if settings.center is None:
@@ -85,10 +104,14 @@ def volume(scan, settings, threads, rows=None):
 
 @pytest.mark.parametrize(("correction", "feature", "other"), cases())
 def test_a_correction_works_with_other_features(threads, correction, feature, other):
-    scan, (changes, factor, allowed) = scan_with(feature, other), CORRECTIONS[correction]
-    settings = with_tried_steps(scan.settings.changed(changes), threads.hosts)
+    plain, (_, factor, allowed) = scan_with(feature, other), CORRECTIONS[correction]
+    if correction == "shifts" and plain.settings.is_series:
+        with pytest.raises(Problem, match="series takes no shifts_px"):
+            corrected(plain, correction, threads)
+        return
+    scan, settings = corrected(plain, correction, threads)
     whole = volume(scan, settings, threads)
-    assert error(whole, factor * volume(scan, scan.settings, threads)) < allowed
+    assert error(whole, factor * volume(plain, plain.settings, threads)) < allowed
     with engine.Threads(1) as lone:
         assert volume(scan, settings, lone, range(3, 4)).tobytes() == whole[3].tobytes()
 
@@ -96,8 +119,7 @@ def test_a_correction_works_with_other_features(threads, correction, feature, ot
 @pytest.mark.parametrize("correction", CORRECTIONS)
 @pytest.mark.parametrize("feature", ["plain", "sectors", "skips"])
 def test_frames_may_come_in_any_portions_and_previews_between_them(threads, correction, feature):
-    scan = scan_with(feature)
-    settings = with_tried_steps(scan.settings.changed(CORRECTIONS[correction][0]), threads.hosts)
+    scan, settings = corrected(scan_with(feature), correction, threads)
     sums, rng = Sums(settings, range(2, 5), threads), random.Random(1)
     for kind in FRAME_KINDS:
         ends = sorted({0, 1, settings.count(kind), *(rng.randrange(settings.count(kind)) for _ in range(9))})
@@ -112,9 +134,7 @@ def test_frames_may_come_in_any_portions_and_previews_between_them(threads, corr
     "sweep", [Sweep(row=5, centers=(64, 65.8, 67)), Sweep(row=5, setting="tilt_deg", values=(1, 0))]
 )
 def test_a_sweep_has_the_slices_of_whole_scans(threads, correction, sweep):
-    settings = with_tried_steps(
-        (scan := scan_with("plain")).settings.changed(CORRECTIONS[correction][0]), threads.hosts
-    )
+    scan, settings = corrected(scan_with("plain"), correction, threads)
     for number, image in zip(
         sweep.numbers, engine.reconstruct_sweep(settings, scan.read_band, threads, sweep), strict=True
     ):

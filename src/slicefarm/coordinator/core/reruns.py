@@ -54,7 +54,7 @@ def plan_rerun(
     if source.origin:
         raise invalid(f"{source.name!r} is a re-run, and its frames are those of {source.origin.scan!r}.")
     settings = as_chosen(source.acquired, source.blanks)
-    # A centre that was found with other projections, angles or flats, or another tilt, is searched for again.
+    # A centre that was found with other projections, angles or flats, or another geometry, is searched for again.
     kept = _center_of(centered) if centered else None
     if kept and not (asked.sweep and asked.sweep.moves_center):
         settings = replace(settings, center=kept.center, center_guess=kept.guess)
@@ -174,7 +174,9 @@ def _tries_centers(asked: Rerun) -> bool:
 
 def _moves_center(asked: Rerun, scan: Queued, has_other_flats: bool) -> bool:
     tilts = "tilt_deg" in given(asked) or (asked.sweep and asked.sweep.moves_center)
-    return bool(has_other_flats or asked.angles_deg or tilts or _takes_other_projections(asked, scan))
+    maps = [(getattr(asked, name), getattr(scan.declared, name) or ()) for name in ("shifts_px", "distortion")]
+    moves = tilts or any(new not in (None, old) for new, old in maps)
+    return bool(has_other_flats or asked.angles_deg or moves or _takes_other_projections(asked, scan))
 
 
 def _takes_other_projections(asked: Rerun, scan: Queued) -> bool:

@@ -34,6 +34,7 @@ from slicefarm.engine.flat_field import SHADED, FlatField, flat_field, least_bea
 from slicefarm.engine.full_turn import check_axis, is_stitched, refuse_if_full_turn
 from slicefarm.engine.medians import middle, running_median, scatter
 from slicefarm.engine.opening import longest_run
+from slicefarm.engine.steps.moving import reading_unmoved
 from slicefarm.engine.verdicts import GOOD
 from slicefarm.model.engines import AsIn09, AsIn10
 from slicefarm.model.recipe import CenterSearch
@@ -73,7 +74,7 @@ class _Row(NamedTuple):
 def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     """`read_band(kind, frames, rows)` gives (frame, row, column). It is called from several threads at once, with
     ascending frames that need not be consecutive. Refuses a half acquisition whose halves show no overlap."""
-    read_band = _reading_exposures_once(read_band)
+    read_band = reading_unmoved(settings, _reading_exposures_once(read_band))
     count = searched_first(settings)
     early, stands = _off_middle(settings, read_band, count) if count < settings.angles else (None, False)
     if early and stands:

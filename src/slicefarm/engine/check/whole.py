@@ -13,6 +13,7 @@ from slicefarm.engine.check.rows import LEAST_COLUMNS, LEAST_PROJECTIONS, examin
 from slicefarm.engine.check.sinogram import Sinogram
 from slicefarm.engine.chosen import ReadBand, reading_chosen
 from slicefarm.engine.flat_field import least_beam
+from slicefarm.engine.steps.moving import reading_unmoved
 from slicefarm.model.report import MOVING, Heft, RowCheck, checked_rows
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 
@@ -50,6 +51,7 @@ def weighed_frames(settings: ScanSettings) -> dict[FrameKind, list[int]]:
 def weigh(settings: ScanSettings, read_band: ReadBand, slices: range) -> Heft | None:
     if not (frames := weighed_frames(settings)):
         return None
+    read_band = reading_unmoved(settings, read_band)
     rows, projections = range(slices.start * settings.bin, slices.stop * settings.bin), frames.pop("projections")
     field = field_of(settings.chosen, {kind: read_band(kind, some, rows) for kind, some in frames.items()}, rows)
     lit = field.beams() >= least_beam(field.beams().tolist())
@@ -85,7 +87,7 @@ def supported_angles(
 def _read(settings: ScanSettings, read_band: ReadBand, rows: range | None, packed: bool) -> dict[int, Sinogram]:
     rows = range(settings.slices) if rows is None else rows
     sinograms = {row: Sinogram(settings) for row in checked_rows(len(rows))}
-    chosen, read_chosen = settings.chosen, reading_chosen(settings, read_band)
+    chosen, read_chosen = settings.chosen, reading_chosen(settings, reading_unmoved(settings, read_band))
     wanted = [rows[row] * settings.bin for row in sinograms]
     span = range(wanted[0], wanted[-1] + 1)
 

@@ -19,7 +19,8 @@ from slicefarm.engine.resampling import Resampler
 from slicefarm.engine.rounding import Rounded, rounded
 from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.steps.detector import Detector, transmissions
-from slicefarm.engine.steps.stages import OnProjections, Stage, called_once, remove_rings, rows_read, stages_for, within
+from slicefarm.engine.steps.moving import Mover
+from slicefarm.engine.steps.stages import OnProjections, Stage, called_once, remove_rings, rows_read, stages_for
 from slicefarm.engine.summing import Summing
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import READING
@@ -66,8 +67,11 @@ class Corrector:
                 raise failed(step, step.found.fault)
         self._settings, self._rows, self._threads, self._sum, self._center = settings, rows, threads, summing, center
         self.band, lines = settings.with_margins(rows), rows_read(settings, rows)
-        self._own, self._resampler = within(rows, lines), Resampler(settings, lines, self.band)
+        binning = replace(settings, tilt_deg=0) if settings.is_mapped else settings  # The map then has the tilt.
+        self._resampler = Resampler(binning, lines, self.band)
         self._used = {kind: np.array(settings.used(kind), int) for kind in FRAME_KINDS}
+        self._homes = Mover(settings, rows, lines).homes(self._used["projections"])
+        """(projection, row): the line that speaks for each row."""
         self._given, self._seen = dict.fromkeys(FRAME_KINDS, 0), 0
         self._exposures = no_references(len(lines), self._resampler.settings.columns)
         self._readings = np.empty((settings.chosen.angles, len(lines)), READING)
@@ -90,7 +94,7 @@ class Corrector:
         of_sum = self._sum.flaws(row)
         if not self._detector:
             return of_sum
-        own = self._detector.flaws(self._own.start + row % len(self._rows))
+        own = self._detector.flaws(self._homes[len(self._homes) // 2, row % len(self._rows)])
         left_out = (*own.left_out, *(some for some in of_sum.left_out if some.kind == "projections"))
         return replace(
             own, mended_samples=of_sum.mended_samples, left_out=left_out, continued_lines=of_sum.continued_lines
@@ -105,7 +109,7 @@ class Corrector:
         stages = stages_for(self._settings, self._rows, detector.field, self._threads, rings)
         self._early = list(itertools.takewhile(lambda stage: isinstance(stage, OnProjections), stages))
         self._late, self._exposures = stages[len(self._early) :], {}
-        flats = detector.flats(self._own, behind_the_seam(self._settings).flats)
+        flats = detector.flats(self._homes[len(self._homes) // 2], behind_the_seam(self._settings).flats)
         self._sum.add_lines("flats", flats, len(flats))
         return detector
 
@@ -126,14 +130,20 @@ class Corrector:
         else:
             ready = np.empty((len(frames), len(self._rows), frames.shape[2]), np.float32)
             self._threads.map(lambda some: transmissions(correct(some), ready[some]), pieces)
-            self._sum.add_lines("projections", ready, count, self._readings[first : self._seen, self._own])
+            self._sum.add_lines("projections", ready, count, self._readings_of(slice(first, self._seen)))
         if self._given["projections"] == self._settings.angles:
             self._finish()
 
+    def _readings_of(self, some: slice) -> np.ndarray:
+        return np.take_along_axis(self._readings[some], self._homes[some], axis=1)
+
     def _hold(self, first: int, lines: np.ndarray) -> None:
-        if self._held is None:  # Each row's sinogram is in one piece.
-            self._held = np.empty((lines.shape[1], len(self._readings), lines.shape[2]), np.float32).swapaxes(0, 1)
+        self._held = self._room_for(lines) if self._held is None else self._held
         self._held[first : first + len(lines)] = lines
+
+    def _room_for(self, lines: np.ndarray) -> np.ndarray:
+        """For all projections. Each row's sinogram is in one piece."""
+        return np.empty((lines.shape[1], len(self._readings), lines.shape[2]), np.float32).swapaxes(0, 1)
 
     def _finish(self) -> None:
         if (held := self._held) is not None:
@@ -144,7 +154,7 @@ class Corrector:
             for first in range(0, len(held), step):
                 some = slice(first, first + step)
                 given = self._used["projections"][first + step] if first + step < len(held) else self._settings.angles
-                ready, readings = transmissions(held[some]), self._readings[some, self._own]
+                ready, readings = transmissions(held[some]), self._readings_of(some)
                 self._sum.add_lines("projections", ready, int(given) - self._sum.projections, readings)
             del held
         if at_stage(self._settings.own_steps, "slice"):
@@ -154,13 +164,10 @@ class Corrector:
         if not isinstance(stage, OnProjections):
             stage.run(held)
             return held
-
-        def run(some: slice) -> int:
-            lines = stage.run(some.start, held[some])
-            held[some, : lines.shape[1]] = lines
-            return int(lines.shape[1])
-
-        return held[:, : self._threads.map(run, self._pieces(held))[0]]
+        first = stage.run(0, held[:1])
+        out = held[:, : first.shape[1]] if first.shape[1] <= held.shape[1] else self._room_for(first)
+        self._threads.map(lambda some: np.copyto(out[some], stage.run(some.start, held[some])), self._pieces(held))
+        return out
 
     def _final(self, row: int) -> Rounded:
         assert isinstance(self._sum, RunningSum)

@@ -1,5 +1,7 @@
 """From a band's counts to its line integrals, with all that belongs to the detector's pixels."""
 
+import math
+
 import numpy as np
 
 from slicefarm.engine.beam_change import halfway
@@ -10,7 +12,9 @@ from slicefarm.engine.steps import _native
 from slicefarm.engine.verdicts import GOOD, listed
 from slicefarm.engine.zingers import Zingers
 from slicefarm.model.recipe import Flaws
-from slicefarm.model.scan import ScanSettings
+from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
+
+_FEW = 10
 
 
 def transmissions(lines: np.ndarray, out: np.ndarray | None = None) -> np.ndarray:
@@ -22,6 +26,12 @@ def transmissions(lines: np.ndarray, out: np.ndarray | None = None) -> np.ndarra
 def line_integrals(transmitted: np.ndarray) -> np.ndarray:
     lines = FlatField.of_gain(np.ones(transmitted.shape[1:], np.float32)).logarithms(transmitted)
     return np.asarray(np.negative(lines, out=lines))
+
+
+def few_exposures(settings: ScanSettings) -> dict[FrameKind, list[int]]:
+    """The numbers of enough darks and flats for a field that no slice is made with."""
+    used = {kind: settings.used(kind) for kind in FRAME_KINDS[:2]}
+    return {kind: list(some[:: math.ceil(len(some) / _FEW)]) for kind, some in used.items() if some}
 
 
 class Detector:
@@ -51,10 +61,12 @@ class Detector:
             lines += change.shares[first : first + len(frames), None, None] * change.logarithms
         return np.negative(lines, out=lines), readings
 
-    def flats(self, rows: slice, count: int) -> np.ndarray:
+    def flats(self, rows: np.ndarray, count: int) -> np.ndarray:
         """One or two for a sum of transmissions. Their mean is 1, but they show the real ones' noise and slits."""
         flats = np.stack([1 + self._noise[rows], 1 - self._noise[rows]][:count])
-        for row, lit in enumerate(self.field.part(rows).lit()):  # The sum takes one more column for half shadow.
+        for row, lit in enumerate(
+            FlatField(*(table[rows] for table in self.field)).lit()
+        ):  # The sum takes one more column for half shadow.
             flats[:, row, : max(0, lit.start - 1)] = flats[:, row, lit.stop + 1 :] = 0
         return flats
 

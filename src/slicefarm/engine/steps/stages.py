@@ -13,11 +13,12 @@ from slicefarm.engine.paganin import Retrieval
 from slicefarm.engine.rings import Stripes
 from slicefarm.engine.steps.detector import line_integrals, transmissions
 from slicefarm.engine.steps.hosts import Hosts
+from slicefarm.engine.steps.moving import Mover
 from slicefarm.engine.steps.own import hardened, sorted_median
 from slicefarm.engine.steps.trial import NOT_DETERMINISTIC
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import GOOD
-from slicefarm.model.phase import decay_pixels, phase_margin
+from slicefarm.model.phase import decay_pixels
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.steps import BLOCK_ROWS, Step, failed, rows_for, widened
 
@@ -26,7 +27,7 @@ _FRAMES_AT_ONCE = 32
 
 class OnProjections(NamedTuple):
     run: Callable[[int, np.ndarray], np.ndarray]
-    """Takes any of the projections, with the number of the first. It may give fewer rows."""
+    """Takes any of the projections, with the number of the first. It may give other rows."""
 
 
 class OnSinograms(NamedTuple):
@@ -39,8 +40,12 @@ Stage = OnProjections | OnSinograms
 
 def rows_read(settings: ScanSettings, rows: range) -> range:
     """The lines that the stages need, to give these."""
-    margin = phase_margin(decay_pixels(settings) / settings.bin)
-    return widened(rows_for(settings.own_steps, rows, settings.slices), margin, settings.slices)
+    return widened(_rows_moved(settings, rows), settings.phase_rows, settings.slices)
+
+
+def _rows_moved(settings: ScanSettings, rows: range) -> range:
+    lines = rows_for(settings.own_steps, rows, settings.slices)
+    return settings.geometry.rows_for(lines) if settings.is_mapped else lines
 
 
 def stages_for(
@@ -49,14 +54,17 @@ def stages_for(
     """Stripes go first, while they are still sharp and on the detector's columns."""
     steps = [step for step in settings.own_steps if step.found.stage != "slice"]
     needed = [rows_for(steps[done:], rows, settings.slices) for done in range(len(steps) + 1)]
-    stages = list[Stage]()
+    stages, band = list[Stage](), _rows_moved(settings, rows)
     if settings.ring_method == "sorting":
         reach = round(2 * (settings.ring_strength or 1))
         stages.append(OnSinograms(partial(_each_row, lambda _, sinogram: sorted_median(sinogram, reach), threads)))
     elif settings.removes_rings_first:
         stages.append(OnSinograms(rings))
     if decay := decay_pixels(settings) / settings.bin:
-        stages.append(_retrieving(decay, field, within(needed[0], rows_read(settings, rows)), threads))
+        stages.append(_retrieving(decay, field, within(band, rows_read(settings, rows)), threads))
+    if settings.is_mapped:
+        mover, numbers = Mover(settings, needed[0], band), np.array(settings.used("projections"))
+        stages.append(OnProjections(lambda first, lines: mover.moved(numbers[first:][: len(lines)], lines)))
     if coefficients := settings.beam_hardening:
         stages.append(OnProjections(lambda _, lines: hardened(lines, coefficients)))
     for step, given, wanted in zip(steps, needed, needed[1:], strict=False):

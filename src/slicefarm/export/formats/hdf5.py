@@ -122,6 +122,7 @@ def write_metadata(file: h5py.File, metadata: Metadata) -> None:
         "darks": settings.darks,
         "software": metadata.recipe.software,
         **given(settings),
+        "distortion": (lens.xcenter, lens.ycenter, *lens.factors) if (lens := settings.lens) else (),
         "steps": "\n".join(map(str, settings.own_steps)) or (),
     }
     group.update({name: value for name, value in values.items() if value != ()})

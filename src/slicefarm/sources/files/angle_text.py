@@ -19,7 +19,7 @@ from slicefarm.sources.files.contents import AngleList, reading
 
 MAX_BYTES = 8 << 20
 
-_SPELLINGS = str.maketrans("\u2212\u2013\u2010\u2011º˚", "----°°", "\ufeff\u200b\x1a")
+SPELLINGS = str.maketrans("\u2212\u2013\u2010\u2011º˚", "----°°", "\ufeff\u200b\x1a")
 _UNIT = re.compile(r"°|(?<![a-z])(?:deg(?=s?\b|_|ree)|m?rad(?=s?\b|_|ian)|grad\b|gon\b)", re.I)
 _ANGLE = re.compile(r"angle|theta|θ|omega|tilt|(?<![a-z])(?:rot|phi|ang)", re.I)
 _NUMBER = re.compile(r"([-+]?(?:(?:\d+(?:[.,]\d*)?|\.\d+)(?:e[-+]?\d+)?|nan|inf))\s*(?:°|deg\w*|rad\w*)?", re.I)
@@ -84,7 +84,7 @@ def _is_tilt(title: str) -> bool:
 def _lines(text: str) -> tuple[_Lines, _Lines]:
     """Those with content, and the comments. A unit is joined to what it follows, and an array loses its brackets."""
     lines, comments = _Lines(), _Lines()
-    for number, whole in enumerate(unicodedata.normalize("NFKC", text.translate(_SPELLINGS)).splitlines(), 1):
+    for number, whole in enumerate(unicodedata.normalize("NFKC", text.translate(SPELLINGS)).splitlines(), 1):
         joined = re.sub(rf"(?i)(?<=[\d.]) (?={_UNIT.pattern})|(?<=[^\W\d]) (?=[(\[][\w°]+[)\]])", "", whole)
         content, *comment = re.split(r"#(?!N/A|[A-Z/0]+[!?])|//|^\s*%", joined, maxsplit=1)
         if content.strip(' \t,;"[]`'):

@@ -92,7 +92,8 @@ def assemble(
     readings = pairing.readings()
     pixel_size_um = _pixel_size_um(contents, own.pixel_size_um, choices.pixel_size_um)
     is_picking = not choices.window and bool(choices.pick_projections or choices.turn is not None)
-    if not choices.as_stored and not is_picking:
+    looks_for_motion = not (choices.as_stored or choices.shifts_px)
+    if looks_for_motion and choices.window:
         contents.refuse_motion(pixel_size_um)
 
     found = {kind: _own_or_given(kind, contents, choices, borrowed) for kind in _REFERENCES}
@@ -165,9 +166,11 @@ def assemble(
         series |= recorded_steps(own.series or {}, choices, places)
     elif is_picking:
         chosen = in_the_file[as_taken[chosen_projections(reading.degrees[as_taken], recipe)]]
-        moves = not choices.as_stored and _moves_beside(chosen, contents, pixel_size_um, notes)
+        moves = looks_for_motion and _moves_beside(chosen, contents, pixel_size_um, notes)
         if moves or len(as_taken) > LONG_FILE:
             as_taken = as_taken[one_volume(reading.degrees[as_taken], frames, recipe, notes)]
+    elif looks_for_motion:
+        recipe |= _recorded_shifts(in_the_file[as_taken], contents, settings, notes)
     blanks = [settings.position("flats", k) for k, flat in enumerate(frames["flats"]) if flat.is_blank()]
     is_blank = np.zeros(len(as_taken), bool)
     if len(reading.places) == len(present):
@@ -200,6 +203,17 @@ def assemble(
     scan = FileScan(skipping_blanks(settings, blanks), frames)
     scan.jitters = contents.jitters()
     return scan
+
+
+def _recorded_shifts(chosen: Indexes, contents: Contents, settings: ScanSettings, notes: list[str]) -> dict[str, Any]:
+    """Refuses any other motion. A sample that rises by much of the view is in a helical scan."""
+    shifts, noted = contents.shifts_px(settings.pixel_size_um, chosen), len(contents.notes)
+    if shifts is None or 4 * np.ptp(shifts[:, 1]) > settings.rows:
+        contents.refuse_motion(settings.pixel_size_um)
+        notes += contents.notes[noted:]
+        return {}
+    notes.append(f"The sample's recorded moves, of up to {np.abs(shifts).max():.3g} pixels, are undone.")
+    return {"shifts_px": shifts.tolist()}
 
 
 def _moves_beside(chosen: Indexes, contents: Contents, pixel_um: float | None, notes: list[str]) -> bool:

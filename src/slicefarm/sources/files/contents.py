@@ -250,6 +250,10 @@ class Contents:
     def name_fields(self) -> list[NameField]:
         return []
 
+    def shifts_px(self, pixel_um: float | None, chosen: Indexes) -> NDArray[np.float64] | None:
+        """How far the picture has moved in these projections, if the file says that it has, and just how."""
+        return None
+
     def refuse_motion(self, pixel_um: float | None, chosen: Indexes | None = None) -> None:
         """If the file says that the sample moved, and did not only turn, during the `chosen` projections or all."""
 

@@ -168,6 +168,9 @@ class KeyedFrames(Contents):
         parts = "instrument/source", _DETECTOR
         return hdf5.magnification(*(hdf5.distance_mm(self._entry, f"{part}/distance") for part in parts))
 
+    def shifts_px(self, pixel_um: float | None, chosen: Indexes) -> NDArray[np.float64] | None:
+        return nexus_geometry.shifts_px(self._entry, functools.partial(self._of, chosen), len(chosen), pixel_um)
+
     def refuse_motion(self, pixel_um: float | None, chosen: Indexes | None = None) -> None:
         nexus_geometry.refuse_motion(self._entry, functools.partial(self._of, chosen), pixel_um, self.notes)
 

@@ -12,6 +12,7 @@ from slicefarm.sources.files.contents import AS_STORED, Flips, in_micrometres
 
 _TILT_DEG = 10
 """A smaller rotation is a misalignment, and not a way of mounting the detector."""
+_STILL_PIXELS = 0.99
 _SYSTEM = "NeXus_Coordinate_System"
 _ACROSS_AND_UP = {"mcstas": [0, 1], "esrf": [1, 2]}
 
@@ -72,13 +73,34 @@ def _system(entry: h5py.Group) -> str:
     return hdf5.text(entry.attrs.get(_SYSTEM)).lower()
 
 
+def shifts_px(
+    entry: h5py.Group, of_projections: Callable[[h5py.Dataset], NDArray[np.float64]], count: int, pixel_um: float | None
+) -> NDArray[np.float64] | None:
+    """(projection, 2), from the first of `count` on, if the entry says which axes it means and they explain all motion.
+
+    Both systems have one axis up and one to the left, looking along the beam. Rows and columns run the other way.
+    """
+    if not pixel_um or (system := _system(entry)) not in _ACROSS_AND_UP:
+        return None
+    shifts = np.zeros((count, 2))
+    for place, axis in enumerate(_ACROSS_AND_UP[system]):
+        field = hdf5.get(entry, f"sample/{'xyz'[axis]}_translation")
+        if hdf5.is_numbers(field) and len(places := of_projections(field)) and np.ptp(places):
+            if len(places) != count or not (unit_um := in_micrometres(1, hdf5.units(field))):
+                return None
+            shifts[:, place] = (places[0] - places) * unit_um / pixel_um
+    others = (of_projections(field) for field in _transformations(entry, "sample", "translation"))
+    is_all = np.isfinite(shifts).all() and not any(len(places) and np.ptp(places) for places in others)
+    return shifts.round(4) + 0 if is_all and np.ptp(shifts, axis=0).max() > _STILL_PIXELS else None
+
+
 def refuse_motion(
     entry: h5py.Group,
     of_projections: Callable[[h5py.Dataset], NDArray[np.float64]],
     pixel_um: float | None,
     notes: list[str],
 ) -> None:
-    """The sample may move for the flats. Shifts are not undone, since files do not agree on their axes and signs."""
+    """The sample may move for the flats. Files that do not name their system disagree on the axes."""
     is_mcstas = _system(entry) == "mcstas"  # Then z is the beam.
     fields = (hdf5.get(entry, f"sample/{axis}_translation") for axis in ("xy" if is_mcstas else "xyz"))
     for field in filter(hdf5.is_numbers, (*fields, *_transformations(entry, "sample", "translation"))):
@@ -91,10 +113,10 @@ def refuse_motion(
                 f"{field.name} changes by {travel:.3g} during the projections. Without its units and a pixel size, it "
                 "is not known whether this translation blurs the slices."
             )
-        elif (pixels := travel * unit_um / pixel_um) > 0.99:
+        elif (pixels := travel * unit_um / pixel_um) > _STILL_PIXELS:
             raise invalid(
-                f"{field.name} moves the sample by {pixels:.3g} pixels during the projections. Helical scans and "
-                f"other translations cannot be reconstructed. {AS_STORED}"
+                f"{field.name} moves the sample by {pixels:.3g} pixels during the projections. Helical scans cannot "
+                f"be reconstructed. For other moves give --shifts, or set the entry's attribute {_SYSTEM}. {AS_STORED}"
             )
 
 

@@ -54,7 +54,7 @@ def unlike(planned: ScanSettings, found: ScanSettings, jitters: Mapping[str, flo
     for name in planned.__struct_fields__:
         was, has = (None if (value := getattr(one, name)) is UNSET else value for one in (planned, found))
         if name not in apart and was != has:
-            words[name] = f"{name} {has} in place of {was}"
+            words[name] = f"other {name}" if name == "shifts_px" else f"{name} {has} in place of {was}"
     then, now = planned.metadata or {}, found.metadata or {}
     for key in sorted((then.keys() | now.keys()) - {SOURCE_FILE}) if then else ():  # 0.8.0 recorded none.
         if not _is_same(key, then.get(key), now.get(key), found.pixel_size_um or 0, jitters.get(key, 0)):

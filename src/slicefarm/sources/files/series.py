@@ -183,5 +183,7 @@ def one_volume(
         kept, times = list(span), (span.start / len(degrees), span.stop / len(degrees))
         frames["flats"] = at_other_times(flats, closing, recipe.get("skip_flats", ()), frames["darks"], times)
         notes.append("The opening and closing flats are interpolated to the times at which the scan begins and ends.")
+    if len(shifts := recipe.get("shifts_px", ())) == len(degrees):
+        recipe["shifts_px"] = tuple(shifts[number] for number in kept)
     notes.append(f"Of the file's {len(degrees)} projections, the scan has only these, from 0: {runs(kept)}.")
     return kept

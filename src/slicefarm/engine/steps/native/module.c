@@ -8,11 +8,15 @@
 
 /* Nothing is fused or reordered, so each clone gives the same bytes. */
 #if defined(__x86_64__) && defined(__GLIBC__) && !defined(__clang__)
-#define HOT __attribute__((target_clones("avx2", "default"), optimize("no-trapping-math"))) static
+#pragma GCC optimize("no-trapping-math,no-math-errno,fp-contract=off,no-wrapv")
+#define HOT __attribute__((target_clones("avx2", "default"))) static
 #else
 #define HOT static
 #endif
 
+#define INLINE static inline __attribute__((always_inline))
+
+#include "move.h"
 #include "sorting.h"
 #include "transmit.h"
 
@@ -58,8 +62,34 @@ static PyObject *py_put_medians(PyObject *self, PyObject *arguments) {
     return released(&keys, &out, fits);
 }
 
+static bool move_frames(Map map, const float *shifts, ptrdiff_t frames, int first_line, int lines, float *out) {
+    for (ptrdiff_t frame = 0; frame < frames; frame++, map.band += (ptrdiff_t)map.count * map.columns)
+        for (int line = 0; line < lines; line++, out += map.columns)
+            if (!move_line(&map, first_line + line, shifts[2 * frame], shifts[2 * frame + 1], out)) return false;
+    return true;
+}
+
+static PyObject *py_move(PyObject *self, PyObject *arguments) {
+    Py_buffer band, shifts, factors, out;
+    Map map;
+    int first_line;
+    if (!PyArg_ParseTuple(arguments, "y*y*y*w*iiiifff", &band, &shifts, &factors, &out, &map.first, &map.rows,
+                          &map.columns, &first_line, &map.slope, &map.xcenter, &map.ycenter))
+        return NULL;
+    const ptrdiff_t frames = shifts.len / 8, row_bytes = 4 * frames * map.columns;
+    bool fits = row_bytes > 0 && map.rows > 0 && factors.len <= (ptrdiff_t)sizeof map.factors;
+    if (fits) {
+        map.band = band.buf, map.count = band.len / row_bytes, map.powers = factors.len / 4;
+        memcpy(map.factors, factors.buf, factors.len);
+    }
+    WITHOUT_LOCK(fits, fits = move_frames(map, shifts.buf, frames, first_line, out.len / row_bytes, out.buf))
+    PyBuffer_Release(&shifts), PyBuffer_Release(&factors);
+    return released(&band, &out, fits);
+}
+
 static PyMethodDef methods[] = {
     {"transmit", py_transmit, METH_VARARGS},
+    {"move", py_move, METH_VARARGS},
     {"rank_keys", py_rank_keys, METH_VARARGS},
     {"put_medians", py_put_medians, METH_VARARGS},
     {0},

@@ -3,7 +3,7 @@
 enum { MOST_REACH = 32, RANKS_AT_ONCE = 128 };
 
 /* Maps a float's bits to a signed number of the same order, and back. */
-static inline int32_t in_order(uint32_t bits) { return (int32_t)(bits ^ ((uint32_t)((int32_t)bits >> 31) >> 1)); }
+INLINE int32_t in_order(uint32_t bits) { return (int32_t)(bits ^ ((uint32_t)((int32_t)bits >> 31) >> 1)); }
 
 static const uint32_t SIGN = 1u << 31;
 

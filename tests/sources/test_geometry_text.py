@@ -1,0 +1,77 @@
+"""Files of shifts and of lenses."""
+
+import pytest
+
+from slicefarm.model.errors import Problem
+from slicefarm.model.lens import Lens
+from slicefarm.sources.files.geometry_text import read_lens, read_shifts
+
+
+@pytest.fixture
+def saved(tmp_path):
+    def save(text):
+        (path := tmp_path / "a.txt").write_bytes(text if isinstance(text, bytes) else text.encode())
+        return path
+
+    return save
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "1.5 -2\n0 0.25\n",
+        "1.500000000000000000e+00 -2.000000000000000000e+00\n0.000000000000000000e+00 2.500000000000000000e-01",
+        "\ufeffdx,dy\r\n1.5,-2\r\n0,0.25\r\n,\r\n",
+        "# Shifts\n#X Y\n\n  1.5\t\u22122  # first\n+0\t.25\t\n\n",
+        "columns;rows\n1,5;-2\n0;0,25",
+        "1,5\t-2\n0\t0,25",
+        '"x","y"\n"1,5","-2"\n"0","0,25"',
+        'x,y\n"1,5",-2\n0,"0,25"',
+        "1.5, -2,\r0, 0.25,\r",
+    ],
+)
+def test_ordinary_ways_of_saving_shifts_work(saved, text):
+    assert read_shifts(saved(text)) == ((1.5, -2), (0, 0.25))
+
+
+@pytest.mark.parametrize(
+    ("text", "why"),
+    [
+        ("1 2\n\n3\n", "Line 3 of a.txt, '3', has 1 values"),
+        ("0,1.5,2\n", "Line 1 .* has 3 values"),
+        ("1 2\n3 O\n", "Line 2 of a.txt has 'O'"),
+        ("1 2\nnan 4\n", "Line 2 of a.txt has 'nan'"),
+        ("1,2\n#N/A,4\n", "Line 2 of a.txt has '#N/A'"),
+        ("1,2\n,4\n", "Line 2 of a.txt has ''"),
+        ("dy dx\n1 2\n", "Line 1 .* has the rows' shift first"),
+        ("x y\n", "has no numbers"),
+        ("1 2".encode("utf-16"), "not UTF-8"),
+    ],
+)
+def test_other_shifts_are_refused_by_their_line(saved, text, why):
+    with pytest.raises(Problem, match=why):
+        read_shifts(saved(text))
+
+
+@pytest.mark.parametrize("between", [" = ", " : ", "=", "\t", ","])
+def test_a_lens_is_read_as_discorpy_saves_it(saved, between):
+    values = {"xcenter": 1252.18, "ycenter": 1008.9, "factor0": 1.0002, "factor1": -4.2e-07, "factor2": 0}
+    text = "".join(f"{name}{between}{value}\r\n" for name, value in values.items())
+    assert read_lens(saved(text)) == Lens(1252.18, 1008.9, (1.0002, -4.2e-07, 0))
+
+
+@pytest.mark.parametrize(
+    ("text", "why"),
+    [
+        ("xcenter = 1\nycenter = 2\n", "ends after line 2, and has no factor0"),
+        ("xcenter = 1\nycenter = 2\nfactor0 = 1\nfactor2 = 0", "has no factor1"),
+        ("xcenter = 1\nxcenter = 2\n", "Line 2 .* has xcenter again"),
+        ("xcenter = 1 2\n", "Line 1 of a.txt has '1 2'"),
+        ("xcenter\n", "Line 1 of a.txt has ''"),
+        ("1\n2\n3\n", "Line 1 .* is not known"),
+        ("", "has no xcenter"),
+    ],
+)
+def test_other_lenses_are_refused_by_their_line(saved, text, why):
+    with pytest.raises(Problem, match=why):
+        read_lens(saved(text))

@@ -10,6 +10,7 @@ from benchmarks.flags import flag
 from slicefarm.client.asynchronous import scan_path
 from slicefarm.detector.schedule import last_due_s
 from slicefarm.model.errors import invalid
+from slicefarm.model.lens import Lens
 from slicefarm.model.scan import PixelType, ScanSettings
 from slicefarm.sources.synthetic import synthetic_settings
 
@@ -75,6 +76,7 @@ class Workload:
     darks: int = flag(10, "darks")
     fps: float = flag(100.0, "frames a second")
     tolerance: float | None = flag(None, "of the rounding of slices; 0 is none (default: by the noise)", float)
+    correct: str = flag("", "any of shifts, lens, hardening and sorting, with commas between. The frames need none")
     paganin: float = flag(0.0, "delta/beta for phase retrieval at 20 keV, 160 mm and 2 um; 55 has margins of 20 rows")
     ordinary: bool = flag(False, "remove rings, send half of the flats last as closing flats, and give no centre")
     off_middle: float | None = flag(None, "columns from the detector's middle to the axis (default: 0.8%%)", float)
@@ -118,6 +120,14 @@ class Workload:
             recipe["center"] = (columns - 1) / 2 + self.off_middle * self.scale
         if self.ordinary:
             recipe |= {"remove_rings": True, "closing_flats": flats // 2, "flats_last": True}
+        corrections = {
+            "shifts": {"shifts_px": [(math.sin(number) / 2, math.cos(number) / 2) for number in range(angles)]},
+            "lens": {"distortion": Lens(columns / 2, rows / 2, (1, 0, 0.002 / columns**2))},
+            "hardening": {"beam_hardening": (1, 0.1)},
+            "sorting": {"ring_method": "sorting"},
+        }
+        for name in filter(None, self.correct.split(",")):
+            recipe |= corrections[name]
         return settings.changed(recipe)
 
     @functools.cached_property
@@ -157,6 +167,7 @@ class Workload:
             f"{self.settings.frame_bytes * self.fps / 1e6:.0f} MB/s",
             "flats last" if self.flats_last else "ordinary" if self.ordinary else "flats first",
             *[f"{self.turn_deg:g} degrees in {self.passes} passes"] * ((self.turn_deg, self.passes) != (180, 1)),
+            *[f"corrected for {self.correct}"] * bool(self.correct),
             *[f"phase retrieval with margins of {self.settings.margin_rows} rows"] * bool(self.paganin),
             "slices unrounded" if self.tolerance == 0 else f"slices {rounding}",
             *["no centre given"] * self.find_center,

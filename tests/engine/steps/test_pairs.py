@@ -11,6 +11,7 @@ import random
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from scipy.ndimage import uniform_filter
 
 from slicefarm import engine
 from slicefarm.engine.steps.trial import with_tried_steps
@@ -51,7 +52,7 @@ CORRECTIONS = {
     "projection step": ({"steps": ["scale_projection:factor=1.25"]}, 1.25, 0.01),
     "sinogram step": ({"steps": ["scale_sinogram:factor=1.25"]}, 1.25, 0.01),
     "slice step": ({"steps": ["scale_slice:factor=-3"]}, -3, 0.01),
-    "shifts": ({"shifts_px": "made to suit the scan"}, 1, 0.1),
+    "shifts": ({"shifts_px": "made to suit the scan"}, 1, 0.05),
     "lens": ({"distortion": Lens(60, 4, (1, 0, 1e-9))}, 1, 0.1),
     "sorting": ({"ring_method": "sorting"}, 1, 0.1),
 }
@@ -111,7 +112,10 @@ def test_a_correction_works_with_other_features(threads, correction, feature, ot
         return
     scan, settings = corrected(plain, correction, threads)
     whole = volume(scan, settings, threads)
-    assert error(whole, factor * volume(plain, plain.settings, threads)) < allowed
+    blur = (1, 5, 5) if scan is not plain else 1  # Another scan has other noise.
+    assert (
+        error(*(uniform_filter(it, blur) for it in (whole, factor * volume(plain, plain.settings, threads)))) < allowed
+    )
     with engine.Threads(1) as lone:
         assert volume(scan, settings, lone, range(3, 4)).tobytes() == whole[3].tobytes()
 

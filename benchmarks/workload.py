@@ -3,6 +3,7 @@
 import functools
 import math
 from dataclasses import dataclass
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -115,12 +116,15 @@ class Workload:
         flats = max(flats, 3 * self.ordinary)  # Late corrections need two opening flats.
         settings = synthetic_settings(rows, columns, angles, flats, darks, fps * self.scale, self.deadline_s)
         order = sorted(range(angles), key=lambda number: number % self.passes)
-        recipe = {"tolerance": self.tolerance, "angles_deg": tuple(self.turn_deg * k / angles for k in order)}
+        recipe: dict[str, Any] = {
+            "tolerance": self.tolerance,
+            "angles_deg": tuple(self.turn_deg * k / angles for k in order),
+        }
         if self.off_middle is not None:
             recipe["center"] = (columns - 1) / 2 + self.off_middle * self.scale
         if self.ordinary:
             recipe |= {"remove_rings": True, "closing_flats": flats // 2, "flats_last": True}
-        corrections = {
+        corrections: dict[str, dict[str, Any]] = {
             "shifts": {"shifts_px": [(math.sin(number) / 2, math.cos(number) / 2) for number in range(angles)]},
             "lens": {"distortion": Lens(columns / 2, rows / 2, (1, 0, 0.002 / columns**2))},
             "hardening": {"beam_hardening": (1, 0.1)},

@@ -54,3 +54,17 @@ The leader could estimate the need from the scan's mean rate, with no report. Bu
 With four interlaced passes at full size, workers had stored their slices between 2.4 and 8.8 s after they heard of the last frame, and the median one after 6.1 s. All had the same window, whatever they had left.
 Where returning takes over three windows, each now gets from a third to three times the usual one, in proportion to what it has left. That has only a test of the grants.
 It cannot reach the target of 6 s, since the median worker was later than that.
+
+## A lane for tiny scans
+
+A scan passed a large one only if that had all its frames when the small one was declared. One that was declared a moment earlier waited for the whole tail, and got no window while the large one's sectors or margins filled the link.
+These are the worst tails of five scans of 4 x 1,024 x 300, which end around the large one's last frame, on the twelve workers of `tests/coordinator/link_stage.py`. Alone, each takes 0.1 s.
+
+| Beside | Before, s | Let through, s | The large one's tail: before; after |
+|---|---|---|---|
+| Half a turn | 1.8 | 0.1 | 2.1; 2.1 |
+| Phase retrieval | 16.2 | 0.1 | 10.5; 10.6 |
+| A half acquisition | 50.4 | 0.2 | 50.7; 50.6 |
+
+Moving the tiny scan ahead at once would be simpler, but a scan that is sending is promised its place. So it gets a tenth of the window on top of the others', and passes only once they have all their frames.
+Its whole work is charged to them when it is accepted, so a stream of tiny scans costs each at most 0.5 s. That is kept only in memory, and after a takeover such a scan waits its turn.

@@ -1,11 +1,14 @@
 """Sound workers that differ twofold, behind a link that they share unevenly."""
 
+import itertools
+
 import pytest
 
 from tests.coordinator.link_stage import LinkStage
 from tests.coordinator.stage import settings
 
 ORDINARY = {"center": 1024, "flats": 20, "closing_flats": 10, "remove_rings": True, "tolerance": 1e-4}
+PHASE = {"paganin": 55, "energy_kev": 20, "distance_mm": 160, "pixel_size_um": 2}
 FULL_TURN = {"angles_deg": tuple(360 * k / 3000 for k in range(3000))}
 HALF_ACQUISITION = FULL_TURN | {"center": 1924, "flats": 20, "flats_last": True, "tolerance": 1e-4}
 
@@ -21,3 +24,32 @@ def test_workers_that_only_wait_for_a_full_link_repeat_next_to_nothing(recipe, l
     stage.run(100)
     assert stage.tails_s["g/a"] > 15, "The link should be the limit."
     assert stage.repeated(scan) < 0.02
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("recipe", [ORDINARY, ORDINARY | PHASE, HALF_ACQUISITION | {"flats_last": False}])
+def test_tiny_scans_keep_their_tails_beside_a_large_one_that_hardly_notices(recipe):
+    def tails_s(*starts_s):
+        stage = LinkStage(8, 125)
+        stage.stream("g/large", settings(256, 2048, 3000, deadline_s=600, **recipe))
+        for before_s, start_s in itertools.pairwise([0, *starts_s]):
+            stage.run(start_s - before_s)
+            stage.stream(f"h/{start_s}", settings(4, 1024, 300, center=512))
+        stage.run(100)
+        return stage.tails_s.pop("g/large"), stage.tails_s.values()
+
+    (alone_s, _), (beside_s, tiny_s) = tails_s(), tails_s(15, 27.4, 28.4, 31)
+    assert len(tiny_s) == 4 and max(tiny_s) < 0.5 and beside_s < alone_s + 0.5
+
+
+def test_a_large_scan_lets_only_so_many_tiny_ones_through_and_keeps_its_place_while_it_is_sending():
+    stage = LinkStage(8, 125)
+    large = stage.stream("g/large", settings(256, 2048, 3000, deadline_s=600, **ORDINARY))
+    tiny = [stage.stream(f"h/{number}", settings(4, 1024, 300, center=512)) for number in range(40)]
+
+    def queue():
+        return sorted([large, *tiny], key=lambda scan: scan.order_of((), stage.farm.catalog.open))
+
+    assert queue() == [large, *tiny]
+    stage.save(large)
+    assert 3 < (passed := queue().index(large)) < 30 and queue() == [*tiny[:passed], large, *tiny[passed:]]

@@ -57,6 +57,8 @@ class Queued(Stored):
         """By small scans that it has let pass. An earlier leader who moved it may have used up all that is allowed."""
         self.gives_way_to: set[str] = set()
         """The ids of later scans that go before its surplus, since it outruns its rate."""
+        self.let_through_by: list[str] = []
+        """If it is tiny: the ids of the large scans just ahead, the nearest first. It passes them in their tails."""
         self.overran_s, self.has_overrun = -math.inf, False
         """When it last began sums again or lost time, and whether a later scan was admitted before it did so."""
         self.overran_for_good_after = header.overran_after

@@ -100,7 +100,12 @@ class Scan(ScanRecords):
         own, done = self.queued, (task.fetched if self.is_cold else task.projections for task in tasks)
         is_surplus = own.gives_way_to and self.first_projection + min(done, default=0) > own.arrival.due
         passing = (scans[each].header.order + 0.5 for each in own.gives_way_to if is_surplus and each in scans)
-        return own.rescue, max([self.header.order, *passing]), self.waits
+        order = max([self.header.order, *passing])
+        for large in (scans[each] for each in own.let_through_by if each in scans):
+            if large.unsaved or large.header.order > order:
+                break
+            order = large.header.order - 1 / (2 + self.header.order - large.header.order)  # Tiny ones keep their order.
+        return own.rescue, order, self.waits
 
     @property
     def can_be_sketched(self) -> bool:

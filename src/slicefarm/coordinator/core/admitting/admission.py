@@ -9,7 +9,7 @@ from collections.abc import Mapping, Set
 from slicefarm.blobs.format import HUGE_BYTES
 from slicefarm.coordinator.core.admitting.advice import Advice, advice_for, remedies
 from slicefarm.coordinator.core.admitting.outlook import LUCKS, Luck, Outlook, Shortage
-from slicefarm.coordinator.core.admitting.queueing import Place, places
+from slicefarm.coordinator.core.admitting.queueing import Place, letting_through, places
 from slicefarm.coordinator.core.admitting.reordering import Reordering
 from slicefarm.coordinator.core.admitting.reservations import Reserved
 from slicefarm.coordinator.core.costs import task_bytes
@@ -158,7 +158,7 @@ class Admission:
             self._inserted |= {scan} if scan.origin and place.behind and not place.delays_s else set()
             if scan.unsaved and outlooks[0].demand(scan).sums * len(workers) > _FILLS_A_WORKER:
                 self._outlooks_at_s = -math.inf  # The next scan must see whose memory this one takes.
-            return place
+            return place if scan.origin else letting_through(scan, place, outlooks, self._fleet.now_s, unix_s)
         raise unavailable("No forecast can be made, for an error in slicefarm. See the leader's log, and report it.")
 
     @property

@@ -2,11 +2,12 @@
 
 Scans go in the order of acceptance, except that a live scan passes re-runs. Nothing is passed unless it would still
 meet its deadline. One that has not sent a frame gives up only its slack for a lost machine. A small scan also
-passes large ones that have all their frames, until those have lost `_MOST_DELAY_S`.
+passes large ones that have all their frames, until those have lost `_MOST_DELAY_S`. A tiny one that cannot do so yet
+keeps its place, and is let through by them as they end.
 """
 
 from collections.abc import Callable, Container, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from slicefarm.coordinator.core.admitting.outlook import Outlook
 from slicefarm.coordinator.core.admitting.timetable import Timetable
@@ -22,6 +23,8 @@ from slicefarm.model.scan import USUAL_DEADLINE_S
 
 _MOST_DELAY_S = 0.75 * DELAY_S
 """By the forecast."""
+_MOST_FOR_TINY_S = 0.5
+"""Of that, for the scans that are let through."""
 _LARGER = 4
 """Scans of about one size keep their order."""
 
@@ -33,6 +36,9 @@ class Place:
     """Both keep their order."""
     delays_s: Mapping[Queued, float] = field(default_factory=dict)
     """What some of those behind lose by letting a small scan pass. They give way to no other for that."""
+
+    lets_through: Mapping[Queued, float] = field(default_factory=dict)
+    """The same for those ahead that let it through, the nearest first."""
 
     @classmethod
     def of(cls, queue: list[Queued], behind: Container[Queued]) -> "Place":
@@ -97,8 +103,7 @@ def _before_large_ones(
 ) -> Place | None:
     queue, outlook = {each.id: each for each in usual.ahead + usual.behind if isinstance(each, Scan)}, outlooks[0]
     own, ahead, delays_s = outlook.demand(new), usual.ahead.copy(), dict[Queued, float]()
-    demands = (each.demand(new) for each in outlooks)  # What it will take, and not what it might.
-    own_s = min(max(float(it.work_s.max()), it.computing_s * max(it.unevenness, it.crowding)) for it in demands)
+    own_s = _own_s(new, outlooks)
     if own_s > _MOST_DELAY_S or not ahead or _is_sending(ahead[-1]) or outlook.tail_s([*ahead, new]) < _MOST_DELAY_S:
         return None
     forecasts, loads = outlook.forecasts(ahead), (Load(worker, queue) for worker in fleet.workers_in_use())
@@ -110,6 +115,26 @@ def _before_large_ones(
             break
         delays_s[ahead.pop()] = own_s + evicted_s
     return Place(ahead, usual.ahead[len(ahead) :] + usual.behind, delays_s) if delays_s else None
+
+
+def letting_through(new: Queued, place: Place, outlooks: Sequence[Outlook], now_s: float, unix_s: float) -> Place:
+    """With the large scans just ahead of it that can spare it the time. Other tiny ones may be between them."""
+    outlook, own_s, delays_s = outlooks[0], _own_s(new, outlooks), dict[Queued, float]()
+    for scan, forecast in reversed(list(zip(place.ahead, outlook.forecasts(place.ahead)[1:], strict=True))):
+        if scan.let_through_by:
+            continue
+        spare_s = outlook.usable * scan.declared.deadline_s - _waited_s(scan, now_s, unix_s) - forecast.tail_s
+        is_large = isinstance(scan, Scan) and outlook.demand(scan).work_s.max() > _LARGER * _MOST_FOR_TINY_S
+        if not (is_large and isinstance(new, Scan)) or scan.delayed_s + own_s > min(_MOST_FOR_TINY_S, spare_s):
+            break
+        delays_s[scan] = own_s
+    return replace(place, lets_through=delays_s)
+
+
+def _own_s(new: Queued, outlooks: Sequence[Outlook]) -> float:
+    """What it will take, and not what it might."""
+    demands = (each.demand(new) for each in outlooks)
+    return min(max(float(it.work_s.max()), it.computing_s * max(it.unevenness, it.crowding)) for it in demands)
 
 
 def _eviction_s(scan: Queued, full: list[Load]) -> float:
@@ -135,6 +160,9 @@ def take_place(new: Queued, place: Place, catalog: Catalog) -> list[Queued]:
         if scan.header.is_patient:
             catalog.change_header(scan, order=catalog.next_order())
     catalog.accept(new)
+    new.let_through_by = [scan.id for scan in place.lets_through]
+    for scan, delay_s in place.lets_through.items():
+        scan.delayed_s += delay_s
     for scan in (scan for scan in place.behind if scan in place.delays_s):
         scan.delayed_s += place.delays_s[scan]
         if not scan.header.is_patient:

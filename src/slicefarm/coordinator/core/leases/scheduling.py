@@ -119,6 +119,7 @@ def _only_gives_way(scan: Scan, to: Scan) -> bool:
     """It waits, but keeps its place, and so its memory. A rescued scan may take that of one that has overrun."""
     own = scan.queued
     is_waiting = not own.has_overrun if to.queued.rescue < own.rescue else bool(own.gives_way_to)
+    is_waiting |= scan.id in to.queued.let_through_by
     return is_waiting and scan.header.order < to.header.order
 
 

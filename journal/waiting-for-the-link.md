@@ -23,7 +23,7 @@ These are shares of the adding that were repeated, for two seeds, on 12 or 24 su
 **The storm came from the deadline.** A tail of 42 s is near a deadline of 60. So any worker that was unlucky for a few seconds seemed to put it at risk, and then a quarter slower was enough.
 With a deadline of 600 s, the old judge repeats at most 4% of the same scan.
 
-A worker that gets nothing done is judged as soon as before, since only time that ends in progress is excused. With speeds that differ fourfold, one worker of twelve is still backed up in some runs.
+A worker that gets nothing done is judged as soon as before, since time is excused only if it ends in progress, or if some of the worker's bytes cross in it. With speeds that differ fourfold, one worker of twelve is still backed up in some runs.
 
 ## What failed
 

@@ -1,6 +1,7 @@
 """A stage whose workers differ in speed, and share a link unevenly from moment to moment, as real connections do."""
 
 import copy
+import itertools
 import math
 import random
 from collections import Counter, defaultdict
@@ -57,8 +58,9 @@ class _Job:
 
 
 class LinkStage(Stage):
-    def __init__(self, workers, link_mb_s, spread=2, seed=0):
-        """The quickest worker is `spread` times as quick as the slowest."""
+    def __init__(self, workers, link_mb_s, spread=2, seed=0, unevenness=1):
+        """The quickest worker is `spread` times as quick as the slowest. `unevenness` is the sigma of a path's luck."""
+        self._unevenness = unevenness
         super().__init__(workers=workers, link_mb_s=link_mb_s)
         self._rate, self._chance = link_mb_s * 1e6, random.Random(seed)
         self.speeds = {name: 8e7 * spread ** (n / (workers - 1) - 0.5) for n, name in enumerate(self.workers)}
@@ -91,6 +93,7 @@ class LinkStage(Stage):
             for name in self.workers:
                 self._report(name)
                 self._compute(name)
+            self._draw_luck()
             self._share(self._fetching(), self._fetched)
             self._share(self._returning(), self._returned)
             for scan in self._ended_s.keys() - {*self.farm.catalog.active()}:
@@ -171,7 +174,7 @@ class LinkStage(Stage):
         for name, job, size_bytes, window_bytes in wishes:
             if size_bytes > 0.5 and window_bytes and job.rows:
                 queues[name, job.scan].append((job, size_bytes))
-                weights[name, job.scan] = max(window_bytes, _LEAST_TRANSFER_BYTES) * self._luck_of(name, crossed)
+                weights[name, job.scan] = max(window_bytes, _LEAST_TRANSFER_BYTES) * self._luck[name, crossed]
         most_bytes = {key: min(sum(size for _, size in queue), _MOST_BYTES) for key, queue in queues.items()}
         left_bytes, total = _CARRIED * self._rate * TICK_S, math.fsum(weights.values())
         for key in sorted(weights, key=lambda key: most_bytes[key] / weights[key]):
@@ -181,8 +184,8 @@ class LinkStage(Stage):
                 crossed(key[0], job, min(own_bytes, size_bytes))
                 own_bytes = max(0, own_bytes - size_bytes)
 
-    def _luck_of(self, *path):
-        """It changes about every two seconds."""
-        if path not in self._luck or self._chance.random() < TICK_S / 2:
-            self._luck[path] = self._chance.lognormvariate(0, 1)
-        return self._luck[path]
+    def _draw_luck(self):
+        """That of each path changes about every two seconds, whether it is used or not."""
+        for path in itertools.product(self.workers, (self._fetched, self._returned)):
+            if path not in self._luck or self._chance.random() < TICK_S / 2:
+                self._luck[path] = self._chance.lognormvariate(0, self._unevenness)

@@ -30,7 +30,7 @@ def test_workers_that_only_wait_for_a_full_link_repeat_next_to_nothing(recipe, l
 @pytest.mark.parametrize("recipe", [ORDINARY, ORDINARY | PHASE, HALF_ACQUISITION | {"flats_last": False}])
 def test_tiny_scans_keep_their_tails_beside_a_large_one_that_hardly_notices(recipe):
     def tails_s(*starts_s):
-        stage = LinkStage(8, 125)
+        stage = LinkStage(8, 125, unevenness=0)
         stage.stream("g/large", settings(256, 2048, 3000, deadline_s=600, **recipe))
         for before_s, start_s in itertools.pairwise([0, *starts_s]):
             stage.run(start_s - before_s)

@@ -8,8 +8,8 @@ from itertools import accumulate
 from slicefarm.coordinator.core.fleet import Worker
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.work import Work
 from slicefarm.model.messages.workers import WorkerReport
-from slicefarm.model.scan import FRAME_PACKING, ScanSettings
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 
 LOOKAHEAD_S = 1.5
@@ -37,7 +37,7 @@ _WORTH_A_SHARE_S = 0.04
 class Costs:
     """In seconds, for one worker."""
 
-    settings: ScanSettings
+    work: Work
     speed: Speed
     bytes_per_s: float
 
@@ -46,23 +46,22 @@ class Costs:
         """For a worker that has so much of the link, if it is behind it."""
         path_bytes_per_s = link_bytes_per_s if worker.behind_link else math.inf
         bytes_per_s = min(CORE_BYTES_PER_S * worker.cores, path_bytes_per_s)
-        return cls(scan.volume_settings, worker.speed.on(scan.sweep), bytes_per_s)
+        return cls(scan.work, worker.speed, bytes_per_s)
 
     def fetching_s(self, rows: int, angles: float) -> float:
-        band_bytes = self.settings.band_rows(rows) * self.settings.row_bytes * FRAME_PACKING
-        return angles * (_BAND_S + band_bytes / self.bytes_per_s)
+        return angles * (_BAND_S + self.work.band_bytes(rows) / self.bytes_per_s)
 
     def summing_s(self, rows: int, angles: float) -> float:
         """Fetching and adding overlap."""
-        return max(self.speed.adding_s(self.settings, rows, angles), self.fetching_s(rows, angles))
+        return max(self.work.adding_s(self.speed, rows, angles), self.fetching_s(rows, angles))
 
     @property
     def finishing_s(self) -> float:
-        return self.speed.finishing_s(self.settings)
+        return self.work.finishing_s(self.speed)
 
     @property
     def returning_s(self) -> float:
-        return _SLICE_S + max(self.finishing_s, self.settings.packed_slice_bytes / self.bytes_per_s)
+        return _SLICE_S + max(self.finishing_s, self.work.slice_bytes / self.bytes_per_s)
 
 
 def task_bytes(scan: Queued, rows: int) -> int:

@@ -7,6 +7,7 @@ import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass, field
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -376,8 +377,8 @@ class Fleet:
 
     def are_spread(self, records: Iterable[Record]) -> bool:
         """As far as the stores in use allow. When another comes into use, a survey looks at every scan."""
-        racks = self.racks_in_use()
-        return all(is_spread(self.members, holders, racks) for holders in {record.holders for record in records})
+        doubtful = [it for it in {record.holders for record in records} if not is_spread(self.members, it, racks=2)]
+        return not doubtful or all(map(partial(is_spread, self.members, racks=self.racks_in_use()), doubtful))
 
     def running_tier(self) -> list[str]:
         """Those that are up, whether or not they are draining."""

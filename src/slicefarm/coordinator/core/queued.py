@@ -14,6 +14,7 @@ from slicefarm.coordinator.core.leases.failures import Failures
 from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.unsaved import Unsaved
+from slicefarm.coordinator.core.work import Work
 from slicefarm.engine.footprint import Footprint
 from slicefarm.model.blanks import blank_digest
 from slicefarm.model.errors import Problem
@@ -33,6 +34,7 @@ _UNTOLD = "This scan's report and warnings cannot be worked out, for an error in
 
 class Queued(Stored):
     _footprint: tuple[ScanSettings, Footprint] | None = None
+    _work: Work | None = None
     _sectors_of: tuple[ScanSettings | None, bool] = None, False
     """Finding that out looks at every angle."""
 
@@ -177,6 +179,12 @@ class Queued(Stored):
         if not self._footprint or self._footprint[0] is not self.volume_settings:
             self._footprint = self.volume_settings, Footprint.of(self.volume_settings, self.origin)
         return self._footprint[1]
+
+    @property
+    def work(self) -> Work:
+        if not self._work or self._work.settings is not self.volume_settings:
+            self._work = Work(self.volume_settings, self.sweep)
+        return self._work
 
     @property
     def needs_a_place(self) -> bool:

@@ -158,7 +158,8 @@ class Admission:
             self._inserted |= {scan} if scan.origin and place.behind and not place.delays_s else set()
             if scan.unsaved and outlooks[0].demand(scan).sums * len(workers) > _FILLS_A_WORKER:
                 self._outlooks_at_s = -math.inf  # The next scan must see whose memory this one takes.
-            return place if scan.origin else letting_through(scan, place, outlooks, self._fleet.now_s, unix_s)
+            is_live = not (scan.origin or scan.header.is_series)
+            return letting_through(scan, place, outlooks, self._fleet.now_s, unix_s) if is_live else place
         raise unavailable("No forecast can be made, for an error in slicefarm. See the leader's log, and report it.")
 
     @property

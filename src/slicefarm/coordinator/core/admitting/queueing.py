@@ -118,14 +118,14 @@ def _before_large_ones(
 
 
 def letting_through(new: Queued, place: Place, outlooks: Sequence[Outlook], now_s: float, unix_s: float) -> Place:
-    """With the large scans just ahead of it that can spare it the time. Other tiny ones may be between them."""
+    """With other groups' large scans just ahead that can spare it the time. Tiny ones may be between them."""
     outlook, own_s, delays_s = outlooks[0], _own_s(new, outlooks), dict[Queued, float]()
     for scan, forecast in reversed(list(zip(place.ahead, outlook.forecasts(place.ahead)[1:], strict=True))):
         if scan.let_through_by:
             continue
         spare_s = outlook.usable * scan.declared.deadline_s - _waited_s(scan, now_s, unix_s) - forecast.tail_s
         is_large = isinstance(scan, Scan) and outlook.demand(scan).work_s.max() > _LARGER * _MOST_FOR_TINY_S
-        if not (is_large and isinstance(new, Scan)) or scan.delayed_s + own_s > min(_MOST_FOR_TINY_S, spare_s):
+        if not (is_large and scan.group != new.group) or scan.delayed_s + own_s > min(_MOST_FOR_TINY_S, spare_s):
             break
         delays_s[scan] = own_s
     return replace(place, lets_through=delays_s)

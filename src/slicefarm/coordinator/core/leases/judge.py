@@ -28,8 +28,8 @@ from slicefarm.coordinator.core.leases.pacing import FORGET_S, IN_VAIN_S, Pace
 from slicefarm.coordinator.core.leases.windows import FULL
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.messages import HEARTBEAT_S
-from slicefarm.model.messages.workers import WINDOW_S
-from slicefarm.model.scan import FRAME_PACKING, USUAL_DEADLINE_S
+from slicefarm.model.messages.workers import WINDOW_S, Usage
+from slicefarm.model.scan import USUAL_DEADLINE_S
 from slicefarm.model.sectors import LAST_PART
 from slicefarm.model.speed import Speed
 
@@ -43,6 +43,8 @@ _CHUNK_ANGLES = 16
 """A fetch shows no progress until about so many have come."""
 _USUAL_PAUSES = 8
 """On crowded cores all workers pause in turn. A verdict repeats all of one's volumes, so it outwaits so many pauses."""
+_SOME_OTHERS = 64
+"""Beyond a scan's team, so many of the least busy workers are enough to back it up, or as many as the team has."""
 _TRYING_OTHERS = 0.25
 """Of the deadline. After so long, workers that have not been tried may be quick although all the others are slow."""
 
@@ -50,8 +52,8 @@ _TRYING_OTHERS = 0.25
 class Judge:
     def __init__(self, fleet: Fleet) -> None:
         self._fleet, self._at_s = fleet, 0.0
-        self._done: dict[Worker, tuple[float, float]] = {}
-        """For any scan, at each stage, by the last look."""
+        self._usage: dict[Worker, Usage] = {}
+        """At the last look."""
 
     def look(self, queue: Sequence[Scan]) -> Iterator[tuple[Worker, Lease]]:
         """Marks the late leases. Yields those whose backups have caught up, which would only take the link."""
@@ -65,17 +67,12 @@ class Judge:
             worker.late_for_s -= min(elapsed_s, worker.late_for_s)
         elapsed_s = min(elapsed_s, 2 * fleet.hold_s) / (_CROWDED if held_up else 1)
         load_of = functools.cache(lambda worker: Load(worker, by_id))
-        races = [_Race(scan, fleet, held[scan.id], load_of) for scan in queue if held[scan.id] or scan.blocked]
+        idlest = functools.cache(lambda: sorted(fleet.workers_in_use(), key=lambda worker: len(worker.leases)))
+        races = [_Race(scan, fleet, held[scan.id], load_of, idlest) for scan in queue if held[scan.id] or scan.blocked]
         used_s = defaultdict[tuple[Worker, int], float](float)
-        before = self._done
-        self._done = {
-            w: (w.report.usage.updates, w.report.usage.returned_bytes) for w in fleet.workers.values() if w.leases
-        }
-        moved = {
-            (w, stage): now[stage] - before.get(w, now)[stage] for w, now in self._done.items() for stage in (0, 1)
-        }
+        before, self._usage = self._usage, {w: w.report.usage for w in fleet.workers.values() if w.leases}
         for race in races:
-            race.observe(elapsed_s, used_s, moved)
+            race.observe(elapsed_s, used_s, before)
         overall = [[pace.slowness() for race in races for pace in race.tried(stage)] for stage in (0, 1)]
         usual = [statistics.median_low(each) if len(each) > 2 else 1 for each in overall]
         speeds = [worker.report.speed for worker in fleet.healthy_workers()] if races else []
@@ -113,8 +110,14 @@ class _Race:
     """One scan at one look. Its stages are 0 for summing and 1 for returning."""
 
     def __init__(
-        self, scan: Scan, fleet: Fleet, held: list[tuple[Worker, Lease]], load_of: Callable[[Worker], Load]
+        self,
+        scan: Scan,
+        fleet: Fleet,
+        held: list[tuple[Worker, Lease]],
+        load_of: Callable[[Worker], Load],
+        idlest: Callable[[], list[Worker]],
     ) -> None:
+        self._idlest, self._work, self._angles = idlest, scan.work, scan.settings.angles
         self._scan, self._fleet, self._held, self._load_of, self._pacing = scan, fleet, held, load_of, scan.pacing
         self._own: dict[Worker, list[Lease]] = {}
         for worker, lease in held:
@@ -126,13 +129,11 @@ class _Race:
         self._patience_s = _TRYING_OTHERS * min(scan.settings.deadline_s, USUAL_DEADLINE_S)
         self._forbearance_s = min(_USUAL_PAUSES * fleet.usual_pause_s, IN_VAIN_S, self._patience_s) * bool(scan.placing)
 
-    def observe(
-        self, elapsed_s: float, used_s: dict[tuple[Worker, int], float], moved: Mapping[tuple[Worker, int], float]
-    ) -> None:
+    def observe(self, elapsed_s: float, used_s: dict[tuple[Worker, int], float], usage: Mapping[Worker, Usage]) -> None:
         """`used_s` is how much of that time each worker's stages have given to earlier scans.
 
         That misses the volumes which are not judged, or end between two looks. So a young volume is taken to wait its
-        turn at a stage that has `moved` for any scan. That is in updates, or in bytes returned.
+        turn at a stage that has done anything for any scan, since that `usage`.
         """
         scan, fleet, pacing = self._scan, self._fleet, self._pacing
         before, pacing.slices = pacing.slices, Counter(scan.publishers.values())
@@ -142,6 +143,9 @@ class _Race:
         references = scan.settings.position("projections", 0)
         for worker in self._own.keys() | {w for boot in pacing.slices if (w := fleet.workers.get(boot))}:
             leases, boot, windows = self._own.get(worker, []), worker.report.boot, fleet.windows_of(scan, worker)
+            now, then = worker.report.usage, usage.get(worker, worker.report.usage)
+            moved_bytes = now.fetched_bytes - then.fetched_bytes, now.returned_bytes - then.returned_bytes
+            has_worked = now.updates > then.updates, moved_bytes[1] > 0
             summing, summed_s, fetched_s, step_s = self._costs(worker, 0), 0.0, 0.0, 0.0
             for lease in leases:  # A dark or flat that has come counts like a projection that is added.
                 steps, rows = lease.projections + min(references, lease.fetched), len(lease.rows)
@@ -160,7 +164,7 @@ class _Race:
             slices, slice_s = max(0, pacing.slices.get(boot, 0) - before.get(boot, 0)), returning.returning_s
             returned_s = slices * slice_s
             if boot in sending and is_due[1]:  # Sectors that the link has held back go before any slice.
-                returned_s = max(returned_s, moved.get((worker, 1), 0) / self._unsent / returning.bytes_per_s)
+                returned_s = max(returned_s, moved_bytes[1] / self._unsent / returning.bytes_per_s)
             if slices and boot not in pacing.returning:  # A short task can end between two looks.
                 summed_s = max(summed_s, summing.summing_s(slices, scan.settings.angles))
             (pacing.returning.add if any(e.is_summed(scan) for e in leases) else pacing.returning.discard)(boot)
@@ -168,8 +172,8 @@ class _Race:
                 is_timed = is_due[stage] and not scan.blocked
                 pace, needs_link = pacing.paces[boot][stage], worker.report.behind_link and (stage or worker.is_starved)
                 pace.is_queued = bool(is_timed and needs_link and is_full[stage])
-                pace.observe(max(0, elapsed_s - used_s[worker, stage]) * is_timed, *done)
-                if scan.placing and moved.get((worker, stage)) and pace.total_s < self._patience_s:
+                pace.observe(max(0, elapsed_s - used_s[worker, stage]) * is_timed, *done, moved_bytes[stage] > 0)
+                if scan.placing and has_worked[stage] and pace.total_s < self._patience_s:
                     pace.idle_s = 0
                 used_s[worker, stage] += elapsed_s if is_timed and not scan.reads_archive else done[0]
         if not scan.unsaved:
@@ -203,16 +207,13 @@ class _Race:
         for boot in (w.report.boot for w, e in self._held if e.late and not pacing.repeated.isdisjoint(e.rows)):
             if boot in pacing.shunned_s:  # Otherwise the verdict soon lapses.
                 pacing.shunned_s[boot] = now_s + FORGET_S
+        ready_angles = scan.ready_angles
         for worker, leases in self._own.items():
-            speed, settings = worker.report.speed.on(scan.sweep), scan.settings
-            ready_s, all_s = (
-                sum(
-                    speed.adding_s(settings, len(e.rows), angles - e.projections)
-                    for e in leases
-                    if angles > e.projections
-                )
-                for angles in (scan.ready_angles, settings.angles)
-            )
+            ready_s = all_s = 0.0
+            for lease in leases:
+                angle_s = self._work.adding_s(worker.report.speed, len(lease.rows), 1)
+                ready_s += angle_s * max(0, ready_angles - lease.projections)
+                all_s += angle_s * max(0, self._angles - lease.projections)
             self._load_of(worker).add(scan, ready_s, all_s - ready_s)
 
     def overtaken(self) -> Iterator[tuple[Worker, Lease]]:
@@ -296,19 +297,17 @@ class _Race:
 
     def _crossing_bytes(self) -> tuple[float, float]:
         """What the scan's leases have yet to fetch over the link, and to return over it."""
-        scan, settings, rows, bands = self._scan, self._scan.settings, set[int](), 0.0
+        frames, rows, fetching_bytes = self._scan.settings.frames, set[int](), 0.0
         for worker, lease in self._held:
             if worker.report.behind_link and not lease.late:
-                bands += settings.band_rows(len(lease.rows)) * max(0, settings.frames - lease.fetched)
+                fetching_bytes += self._work.band_bytes(len(lease.rows)) * max(0, frames - lease.fetched)
                 rows.update(lease.rows)
-        returning_bytes = len(scan.unpublished & rows) * self._unsent * settings.packed_slice_bytes
-        return bands * settings.row_bytes * FRAME_PACKING, returning_bytes
+        return fetching_bytes, len(self._scan.unpublished & rows) * self._unsent * self._work.slice_bytes
 
     def _on_link_s(self, rows: int, height: int, crossing_bytes: tuple[float, float]) -> float:
         """The least tail that the link allows, if so many rows are begun in tasks of that height."""
-        settings = self._scan.settings
-        again_bytes = rows / height * settings.band_rows(height) * settings.row_bytes * settings.frames * FRAME_PACKING
-        returning_bytes = max(crossing_bytes[1], rows * self._unsent * settings.packed_slice_bytes)
+        again_bytes = rows / height * self._work.band_bytes(height) * self._scan.settings.frames
+        returning_bytes = max(crossing_bytes[1], rows * self._unsent * self._work.slice_bytes)
         return max((crossing_bytes[0] + again_bytes) / self._rates[0] - self._left_s, returning_bytes / self._rates[1])
 
     def _rivals(self, sound: dict[Worker, list[Lease]], at_risk: bool, hopeful: bool) -> tuple[list[_Runner], _Runner]:
@@ -321,7 +320,9 @@ class _Race:
             return pace.slowness() if pace else 1 if hopeful and usual > _SLOWER else usual
 
         scan, fleet = self._scan, self._fleet
-        able = able_to_take(scan, fleet.workers_in_use())
+        others = able_to_take(scan, (worker for worker in self._idlest() if worker not in sound))
+        team = able_to_take(scan, (worker for worker in sound if worker.report.name not in fleet.draining))
+        able = team + others[: max(_SOME_OTHERS, len(team))]
         trusted = set(scan.failures.least_failed(able, lambda worker: worker.report.name, fleet.now_s))
         rivals = [
             self._runner(worker, sound.get(worker, []), [slowness(worker, 0), slowness(worker, 1)])

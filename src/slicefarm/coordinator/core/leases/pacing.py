@@ -13,8 +13,8 @@ IN_VAIN_S = 4.0
 FORGET_S = 30.0
 """A verdict lapses after so long, since whatever it passed over may get no turn in which to disprove it."""
 _REMEMBERED_S = 3.0
-_UNLUCKY = 4
-"""A connection can get so many times less of a full link than the others, for seconds on end."""
+_BAD_LUCK = 0.75
+"""A connection can lose so much of its share of a full link to the others, for seconds on end."""
 
 
 @dataclass(slots=True)
@@ -28,14 +28,17 @@ class Pace:
     """What the least progress that would show should take."""
     is_queued: bool = False
     """It needs the link just now, and that is full."""
+    _trickling_s: float = 0
+    """The part of `idle_s` in which it was queued, and some of its bytes crossed."""
     _took_s: float = 0
     _queued_s: float = 0
     """The part of that for which it was queued."""
     _expected_s: float = 0
 
-    def observe(self, elapsed_s: float, done_s: float, step_s: float) -> None:
+    def observe(self, elapsed_s: float, done_s: float, step_s: float, has_moved_bytes: bool) -> None:
         """`done_s` is the expected time of what it got done meanwhile."""
         self.idle_s, self.total_s, self.step_s = self.idle_s + elapsed_s, self.total_s + elapsed_s, step_s
+        self._trickling_s = 0 if done_s else self._trickling_s + elapsed_s * (self.is_queued and has_moved_bytes)
         if done_s:
             kept = math.exp(-max(self.idle_s, done_s) / _REMEMBERED_S)
             self._took_s, self._expected_s = kept * self._took_s + self.idle_s, kept * self._expected_s + done_s
@@ -47,8 +50,9 @@ class Pace:
 
     def least_slowness(self, grace_s: float) -> float:
         """If so much of that time was only latency, and it had bad luck whenever it was queued."""
-        lately_s = (self._took_s - self._queued_s * (1 - 1 / _UNLUCKY)) * (1 - grace_s / max(grace_s, self.total_s))
-        return max(1, lately_s / (self._expected_s or math.inf), (self.idle_s - grace_s) / self.step_s)
+        lately_s = (self._took_s - _BAD_LUCK * self._queued_s) * (1 - grace_s / max(grace_s, self.total_s))
+        idle_s = self.idle_s - _BAD_LUCK * self._trickling_s - grace_s
+        return max(1, lately_s / (self._expected_s or math.inf), idle_s / self.step_s)
 
 
 class Pacing:

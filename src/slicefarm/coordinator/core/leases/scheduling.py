@@ -132,7 +132,7 @@ class _Deal:
 
     def __init__(self, scan: Scan, leases: list[tuple[Load, Lease]], link_bytes_per_s: float) -> None:
         self._scan, self._settings, self._leases, self._link = scan, scan.settings, leases, link_bytes_per_s
-        self._left_s, self._ready_angles = scan.arrival.left_s, scan.ready_angles
+        self._left_s, self._ready_angles, self._work = scan.arrival.left_s, scan.ready_angles, scan.work
         self._share = link_bytes_per_s / _on_link({load for load, lease in leases if not lease.is_summed(scan)})
         self._own_s, self._ready_s = defaultdict[Load, float](float), defaultdict[Load, float](float)
         self._own_rows = defaultdict[Load, int](int)
@@ -253,10 +253,7 @@ class _Deal:
 
     def _slower_s(self, loads: list[Load], rows: int) -> dict[Load, float]:
         """What these rows would take each beyond the fastest one's time, with a margin so that noise moves none."""
-        times_s = {
-            x: x.worker.report.speed.on(self._scan.sweep).adding_s(self._settings, rows, self._settings.angles)
-            for x in loads
-        }
+        times_s = {x: self._work.adding_s(x.worker.report.speed, rows, self._settings.angles) for x in loads}
         usual_s = _CLEARLY_SLOWER * min(times_s.values())
         return {load: max(0, time_s - usual_s) for load, time_s in times_s.items()}
 
@@ -264,10 +261,7 @@ class _Deal:
         """The unit in which rows are shared out, the group that is cheapest to add, and the most rows in a task."""
         if (settings := self._settings).margin_rows:
             return height, height, height
-        rows_s = {
-            n: usual.speed.on(self._scan.sweep).adding_s(settings, n, settings.angles) / n
-            for n in (_GROUP_ROWS, BUNDLE)
-        }
+        rows_s = {n: self._work.adding_s(usual.speed, n, settings.angles) / n for n in (_GROUP_ROWS, BUNDLE)}
         is_tall = height >= _UNITS_A_SHARE * _GROUP_ROWS  # Otherwise too much would be left to return at the end.
         unit = group = min(rows_s, key=rows_s.__getitem__) if is_tall else _GROUP_ROWS
         least = _STEP_ROWS if self._scan.in_sectors else 1
@@ -315,9 +309,7 @@ class _Deal:
     ) -> NDArray[np.float64]:
         """The most for each. Admission counts on even shares of the adding, in case a frame comes last."""
         settings = self._settings
-        unit_s = np.array(
-            [x.worker.report.speed.on(self._scan.sweep).adding_s(settings, unit, settings.angles) for x in team]
-        )
+        unit_s = np.array([self._work.adding_s(x.worker.report.speed, unit, settings.angles) for x in team])
         own_s = unit_s * [self._own_rows[load] / unit for load in team]
         safe = np.floor((AT_RISK * settings.deadline_s - own_s) / unit_s).clip(0, room)
         if (safe >= np.minimum(room, units)).all():

@@ -16,10 +16,11 @@ from collections.abc import Iterator, Sequence
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.costs import goes_in_parts
-from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.workers import WINDOW_S, Windows
+from slicefarm.model.scan import FRAME_PACKING
 from slicefarm.model.speed import CORE_BYTES_PER_S
 
 FULL = 0.8
@@ -57,35 +58,36 @@ class Slack:
 
 def _one_each(scans: Sequence[Scan], fleet: Fleet) -> tuple[float, float]:
     """The bytes of one transfer on each worker that has any, each way. However small its window, it may have that."""
-    by_id, fetching, returning = {scan.id: scan.settings for scan in scans}, 0.0, 0.0
+    by_id, fetching, returning = {scan.id: scan.work for scan in scans}, 0.0, 0.0
     for worker in (worker for worker in fleet.healthy_workers() if worker.report.behind_link):
         chunk_bytes = slice_bytes = 0.0
-        for task in worker.leases:
+        for task, lease in worker.leases.items():
             sizes = worker.report.waiting_bytes.get(task.scan_id, (0, 0))
-            if any(sizes) and (settings := by_id.get(task.scan_id)):
-                band_bytes = settings.band_rows(len(task.rows)) * settings.row_bytes
+            if any(sizes) and (work := by_id.get(task.scan_id)):
+                band_bytes = work.band_bytes(len(lease.rows)) / FRAME_PACKING
                 chunk_bytes = max(chunk_bytes, min(sizes[0], _LEAST_CHUNK_ANGLES * band_bytes))
-                slice_bytes = max(slice_bytes, min(sizes[1], settings.packed_slice_bytes))
+                slice_bytes = max(slice_bytes, min(sizes[1], work.slice_bytes))
         fetching, returning = fetching + chunk_bytes, returning + slice_bytes
     return (fetching + returning, fetching + returning) if fleet.meters.link_is_shared else (fetching, returning)
 
 
-def _keeping_together(scan: Scan, fleet: Fleet, usual: Windows) -> Iterator[tuple[str, Windows]]:
+def _keeping_together(scan: Scan, held: list[tuple[Worker, Lease]], usual: Windows) -> Iterator[tuple[str, Windows]]:
     """By boot. A worker may fetch more if it is more frames behind than its team's median.
 
     With margins the link is often the limit, so one that is ahead may also fetch less.
     Those that had slow paths for their early parts have more left to return, and get the way back in proportion.
     """
-    team = dict[str, tuple[int, float, float]]()
-    for worker in (worker for worker in fleet.healthy_workers() if scan.id in worker.report.waiting_bytes):
-        if rows := sum(len(scan.settings.with_margins(t.rows)) for t in worker.leases if t.scan_id == scan.id):
-            team[worker.report.boot] = rows, *worker.report.waiting_bytes[scan.id]
+    team, settings = dict[str, tuple[int, float, float]](), scan.settings
+    for worker, lease in held:
+        if sizes := worker.report.waiting_bytes.get(scan.id):
+            rows = team.get(worker.report.boot, (0,))[0] + len(settings.with_margins(lease.rows))
+            team[worker.report.boot] = rows, *sizes
     row_bytes = statistics.median_low([fetching / rows for rows, fetching, _ in team.values()] or [0]) * scan.waits
     mean_bytes = statistics.fmean([returning for *_, returning in team.values() if returning] or [0])
     for boot, (rows, fetching, returning) in team.items():
         behind = (fetching - row_bytes * rows) / max(1, usual.fetching) if row_bytes else 0
         beyond_noise = behind - min(max(behind, -1 / 2), 1 / 2)
-        lag = min(max(1 + beyond_noise, 1 / 2 if scan.settings.margin_rows else 1), _MOST_WINDOWS)
+        lag = min(max(1 + beyond_noise, 1 / 2 if settings.margin_rows else 1), _MOST_WINDOWS)
         share = min(max(returning / mean_bytes, 1 / _MOST_WINDOWS), _MOST_WINDOWS) if returning else 1
         is_long = mean_bytes > _MOST_WINDOWS * usual.returning  # Otherwise it is over before anyone could adapt.
         yield boot, Windows(lag * usual.fetching, usual.returning * (share if is_long else 1), usual.early, lag)
@@ -96,7 +98,8 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack, reserved_by
     waiting, early_bytes = defaultdict[tuple[str, int], list[float]](list), Counter[str]()
     for worker in (worker for worker in fleet.healthy_workers() if worker.report.behind_link and not worker.late):
         most_bytes = WINDOW_S * CORE_BYTES_PER_S * worker.report.cores
-        early_bytes.update({scan_id: min(size, int(most_bytes)) for scan_id, size in worker.report.early_bytes.items()})
+        for scan_id, size in worker.report.early_bytes.items():
+            early_bytes[scan_id] += min(size, int(most_bytes))
         for scan_id, sizes in worker.report.waiting_bytes.items():
             for way, size_bytes in enumerate(sizes):
                 waiting[scan_id, way].append(min(size_bytes, most_bytes))
@@ -134,8 +137,11 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack, reserved_by
         taken_bytes = min(spare_bytes, max(needed_bytes, bool(place) * spare_bytes / (len(kept_bytes) - place)))
         each_bytes = (taken_bytes if place else spare_bytes) / max(1, len(waiting[scan.id, 1]))
         windows[scan.id], left_bytes[back] = replace(windows[scan.id], early=each_bytes), spare_bytes - taken_bytes
+    held = fleet.leases_by_scan()
     live = (scan for scan in scans if (scan.waits or scan.parts.in_order) and not scan.placing)
-    fleet.own_windows = {(s.id, boot): own for s in live for boot, own in _keeping_together(s, fleet, windows[s.id])}
+    fleet.own_windows = {
+        (s.id, boot): own for s in live for boot, own in _keeping_together(s, held[s.id], windows[s.id])
+    }
     return windows
 
 

@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import itertools
 import socket
 import ssl
 
@@ -72,3 +73,14 @@ async def test_too_many_clients_close_the_oldest_of_their_own_connections_and_no
 
     node, *clients = map(is_open, callers)
     assert node and clients == sorted(clients) and 16 <= sum(clients) <= 18
+
+
+async def test_a_crowd_of_nodes_is_let_in_over_many_turns_of_the_loop_and_the_newest_first(dial):
+    for number in range(40):
+        dial(f"{NODE_MARK} {number}".encode())
+    counts = [0]
+    while counts[-1] < 40:
+        await asyncio.sleep(0)
+        counts.append(len(dial.served))
+    assert max(after - before for before, after in itertools.pairwise(counts)) <= 8
+    assert dial.served.index(f"{NODE_MARK} 0".encode()) > dial.served.index(f"{NODE_MARK} 30".encode())

@@ -1,4 +1,4 @@
-"""Taking connections. A coordinator or ledger takes nodes' at once, and clients' in turn, the newest first.
+"""Taking connections. A coordinator or ledger takes them in turn: nodes' before clients', and the newest first.
 
 A TLS handshake can cost as much as ten polls. After a stall, a server that shook hands with all who wait would be slow
 enough for them to give up and dial again, for ever. Here those who are connected go first, and nothing is spent on a
@@ -24,7 +24,8 @@ from slicefarm.net.crowd import MOST_CLIENTS, STRANGERS, Caller, Crowd
 log = logging.getLogger(__name__)
 
 _BACKLOG = 4096
-_TURNS_A_HANDSHAKE = 2
+_TURNS_A_HANDSHAKE, _NODES_A_TURN = 2, 4
+"""The first is for clients."""
 _HANDSHAKE_S = 10
 _FIRST_BYTES = 2048
 _FILES_A_TURN = 1 / 32
@@ -82,23 +83,20 @@ class _Queue:
     def __init__(self, protocol: Callable[[Caller], asyncio.Protocol], context: ssl.SSLContext | None) -> None:
         self._protocol, self._context = protocol, context
         self._most_clients = min(MOST_CLIENTS, most_open_files() // 2)
-        self._waiting: deque[socket.socket] = deque()
+        self._nodes, self._waiting = list[socket.socket](), deque[socket.socket]()
         self._crowd = Crowd(self._most_clients * 3 // 4)
         self._tasks: set[asyncio.Task[None]] = {asyncio.create_task(self._keep_letting_in())}
         self._someone_waits = asyncio.Event()
 
     def take(self, caller: socket.socket) -> None:
-        if _is_a_node(caller):
-            self._open(Caller(caller, None))
-        else:
-            self._waiting.append(caller)
-            self._someone_waits.set()
-            if len(self._waiting) > self._most_clients // 4:
-                self._waiting.popleft().close()
+        (self._nodes if _is_a_node(caller) else self._waiting).append(caller)
+        self._someone_waits.set()
+        if len(self._waiting) > self._most_clients // 4:
+            self._waiting.popleft().close()
 
     def close(self) -> None:
-        while self._waiting:
-            self._waiting.pop().close()
+        for caller in *self._nodes, *self._waiting:
+            caller.close()
         for task in self._tasks:
             task.cancel()
 
@@ -107,8 +105,12 @@ class _Queue:
         while True:
             await self._someone_waits.wait()
             self._someone_waits.clear()
-            while self._waiting:
-                if self._open(Caller(self._waiting.pop(), STRANGERS)):
+            while self._nodes or self._waiting:
+                if self._nodes:
+                    for _ in range(min(_NODES_A_TURN, len(self._nodes))):
+                        self._open(Caller(self._nodes.pop(), None))
+                    await asyncio.sleep(0)
+                elif self._open(Caller(self._waiting.pop(), STRANGERS)):
                     for _ in range(_TURNS_A_HANDSHAKE if self._context else 1):
                         await asyncio.sleep(0)
 

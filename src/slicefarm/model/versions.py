@@ -14,7 +14,7 @@ version by *finalising* the upgrade. Versions are numbered like the formats of f
 8   The engine is `fourier-10`. All nodes save the same sidecars, and stores keep each other's receipts.
     A new scan is bound to one acquisition, and workers hear of its last frames before their records.
     A scan may have corrections, such as steps.
-    A standby appeals to a leader that nodes cannot reach.
+    A standby appeals to a leader that nodes cannot reach. Reports leave out long lists that have not changed.
 """
 
 from typing import NamedTuple
@@ -41,6 +41,7 @@ SECOND_RECEIPTS = 8
 SIDECARS = 8
 ACQUISITIONS = 8
 APPEALS = 8
+BRIEF_REPORTS = 8
 CORRECTIONS = 8
 
 

@@ -40,6 +40,7 @@ from slicefarm.net.complaints import Complaints
 from slicefarm.net.cpus import own_cpus, usable_cores
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import Bell, run_together
+from slicefarm.net.reach import Abridger
 from slicefarm.net.rpc import take_call
 from slicefarm.worker.band_cache import BandCache
 from slicefarm.worker.cache_room import CacheRoom
@@ -240,8 +241,10 @@ class _Worker:
                     await self._leader.call("/workers", replace(self._report(), leaving=True), WorkerOrders)
 
     async def _keep_in_touch(self) -> None:
+        abridger = Abridger()
         while True:
             report, answered = self._report(), {} if self._outbox.unanswered else self._conveyor.told_rows()
+            report = abridger.abridged(report, report.term, self._stores.handshake.version)
             orders = await self._leader.call("/workers", report, WorkerOrders)
             for failure in report.failures:
                 self._failures.remove(failure)

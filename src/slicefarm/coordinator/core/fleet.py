@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass, field
 from functools import partial
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -26,6 +27,8 @@ from slicefarm.model.messages.workers import Windows, WorkerReport
 from slicefarm.model.placement import is_spread, rack_to_spare, room_for_pairs
 from slicefarm.model.records import Record
 from slicefarm.model.segments import outer_id
+
+_Report = TypeVar("_Report", StoreReport, WorkerReport)
 
 LEASE_S = 2.5
 """A worker that is silent for this long loses its leases."""
@@ -175,6 +178,11 @@ class Store:
             self._unreported_bytes = self._unreported_bytes[0], self._unreported_bytes[1] + size_bytes
 
 
+def _with_lists_of(before: _Report, report: _Report) -> _Report:
+    """It may leave out whom it reaches, if that is as before."""
+    return replace(report, reaches=before.reaches, answering=before.answering) if report.reaches is None else report
+
+
 class _Stores(dict[str, Store]):
     """To work that began before a store left, it is one that was given up on."""
 
@@ -262,6 +270,7 @@ class Fleet:
         elif report.last_tasks is not None:
             worker.leases = {task: lease for task, lease in worker.leases.items() if task in report.last_tasks}
             worker.revoked |= {it.task for it in report.tasks} - report.last_tasks
+        report = _with_lists_of(worker.report, report)
         self.meters.worker_reported(worker.report, report)
         worker.is_starved = 2 * (report.usage.starved_s - worker.report.usage.starved_s) > self.now_s - worker.heard_s
         worker.report, worker.heard_s = report, self.now_s
@@ -282,7 +291,7 @@ class Fleet:
         for scan_id in report.to_tidy:
             self.note_writes(scan_id, [report.name])
         returned = store.lost or not before
-        store.reported(report, self.now_s)
+        store.reported(_with_lists_of(before or report, report), self.now_s)
         return returned
 
     def time_passed(self, elapsed_s: float, held_up: bool = False) -> bool:

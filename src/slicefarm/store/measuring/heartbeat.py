@@ -26,6 +26,7 @@ from slicefarm.net.cpus import machine_boot, own_cpus
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import wait_until_set
 from slicefarm.net.memory_limit import total_bytes
+from slicefarm.net.reach import Abridger
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.saving.copies import CopyWriter
@@ -102,6 +103,7 @@ async def keep_reporting(
 ) -> None:
     boot, rates, runnable_s, memory_bytes = secrets.token_hex(8), None, 0.0, total_bytes()
     places, is_at_odds = functools.lru_cache(1)(lambda _: digest_of_places(stores.members.nodes)), False
+    abridger, terms = Abridger(), set[str]()
     while True:
         while disk.pulse.is_dead:  # The leader then treats its copies as those of any store that is down.
             await asyncio.sleep(HEARTBEAT_S)
@@ -147,7 +149,8 @@ async def keep_reporting(
             to_tidy=outbox.take_quiet_scans(),
         )
         asked_s = time.monotonic()
-        orders = await leader.call("/stores", report, StoreOrders)
+        orders = await leader.call("/stores", abridger.abridged(report, terms, stores.handshake.version), StoreOrders)
+        terms = set(orders.sent_at)  # The leader's clock has the name of its term.
         rates, outbox.unhurried, outbox.ending = orders.rates, orders.unhurried, orders.ending
         outbox.clocks.heard(orders.sent_at, time.monotonic())
         obey(replace(orders, members=orders.members or stores.members.changes, asked_s=asked_s))

@@ -128,3 +128,20 @@ That did not cure it. Two more runs on a quiet machine, of 74086924 and 11ea31dc
 In both, a coordinator that was still running lost the lead to another, so the benchmark may have stopped the rack of a former leader.
 The leader's one thread is full, and its beats probably queue behind its other work. In a profile of the core alone, with 1,000 workers and 100 stores, the ticks were two thirds,
 mostly the judge. But the whole core was under half of a core with the profiler's own cost, so the rest is the shell's: over a thousand calls a second, readers and audits.
+
+## Fewer products
+
+These are single runs on a busy machine, so shares say more than times. The first table is of the leader's state machine alone, with 1,000 simulated workers and 100 stores at 10 GB/s.
+
+| Part, in cores | Before | After | Change |
+|---|---|---|---|
+| The judge | 0.24 | 0.09 | It looks for rivals only once the link would allow a backup, and then among the team and 64 others |
+| Windows | 0.07 | 0.04 | Each scan looks at its own leases, and not at all workers |
+| Stores' reports | 0.08 | 0.05 | The racks in use are counted only for copies that share one |
+| Admission; dealing | 0.08; 0.04 | 0.05; 0.02 | A scan's costs are worked out once (`work.py`). Each estimate had gone through its settings again. That helps the first two rows too |
+| All | 0.63 | 0.36 | |
+
+**Handshakes.** A coordinator now shakes hands with four nodes in each turn of its loop, the newest first. A lone one that was restarted under 1,000 bare workers led after 3.4 s, of which about 3 were its own start, and had them all within 12. Before, it had not led after 25.
+
+**An idle leader** took 0.49 of a core for 1,000 bare workers. By `py-spy`, over half of that is sockets, TLS and the event loop, 7% its ticks, and 6% decoding the two lists of stores in each report. Those are now left out while they do not change.
+So 0.2 of a core needs fewer calls, and not only cheaper ones. Holding idle reports for 2 s would save two fifths, but such a worker would then find a new leader a second later, and be missed a second later. That was not built. Crews would remove the calls.

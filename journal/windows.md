@@ -66,5 +66,5 @@ These are the worst tails of five scans of 4 x 1,024 x 300, which end around the
 | Phase retrieval | 16.2 | 0.1 | 10.5; 10.6 |
 | A half acquisition | 50.4 | 0.2 | 50.7; 50.6 |
 
-Moving the tiny scan ahead at once would be simpler, but a scan that is sending is promised its place. So it gets a tenth of the window on top of the others', and passes only once they have all their frames.
+Moving the tiny scan ahead at once would be simpler, but a scan that is sending is promised its place. So it gets half a window on top of the others', and passes only once they have all their frames. With a tenth, it took 0.7 s beside sectors that filled the link.
 Its whole work is charged to them when it is accepted, so a stream of tiny scans costs each at most 0.5 s. That is kept only in memory, and after a takeover such a scan waits its turn.

@@ -26,7 +26,7 @@ from slicefarm.model.speed import CORE_BYTES_PER_S
 FULL = 0.8
 """Below this share of its rate something else is slow, and later scans may each keep one transfer a worker going."""
 _CATCHING_UP = 4
-_LANE = 0.1
+_LANE = 0.5
 """Of the window, for a tiny scan that earlier ones let through. It comes on top of theirs."""
 _MOST_WINDOWS = 3
 _ENDING_S = 1.5

@@ -46,8 +46,23 @@ INLINE void store_sample(const Spectra *to, size_t k, Point sample, const int ro
         store_zipped(to->first + 2 * k * LANES, sample.re, sample.im);
 }
 
+/* A lone row's lines would evict each other from the cache, if each got one sample at a time. */
+INLINE void store_lone_row(const Spectra *to, const Fft *fft, const Point *points) {
+    for (int k = 0; k < fft->size; k += LANES / 2) {
+        const int count = smaller(LANES / 2, fft->size - k);
+        Floats square[LANES];
+        UNROLLED for (int n = 0; n < LANES; n++) square[n] = ((const Floats *)(points + fft->place[k + smaller(n / 2, count - 1)]))[n % 2];
+        transpose(square);
+        for (int line = 0; line < to->lines; line++) {
+            float *first = to->first + 2 * (line * to->samples + k);
+            if (count == LANES / 2) store(first, square[line]);
+            else memcpy(first, square + line, count * sizeof(Complex));
+        }
+    }
+}
+
 /* A frequency and its mirror image need the same two points. */
-INLINE void store_spectra(const Spectra to, const Fft fft, const Point *points, const Complex *const responses[LANES],
+INLINE void store_spectra(const Spectra to, const Fft fft, Point *points, const Complex *const responses[LANES],
                           Point weights, const bool sweep, const int rows) {
     for (size_t k = 0, size = fft.size; 2 * k <= size; k++) {
         const size_t both[] = {k, k ? size - k : 0};
@@ -56,9 +71,12 @@ INLINE void store_spectra(const Spectra to, const Fft fft, const Point *points, 
         UNROLLED for (int n = 0; n < 2; n++) {
             const Point own = filtered(pair[n], responses, sweep, 2 * both[n]);
             const Point sample = plus(own, filtered(conjugate(pair[1 - n]), responses, sweep, 2 * both[n] + 1));
-            store_sample(&to, both[n], (Point){sample.re * weights.re, sample.im * weights.im}, rows);
+            const Point weighted = {sample.re * weights.re, sample.im * weights.im};
+            if (rows == 1) put(points + fft.place[both[n]], weighted);
+            else store_sample(&to, both[n], weighted, rows);
         }
     }
+    if (rows == 1) store_lone_row(&to, &fft, points);
     for (size_t k = fft.size; k < to.samples; k++) store_sample(&to, k, (Point){0}, rows);
 }
 

@@ -11,6 +11,7 @@ typedef struct {
     const Kernels *kernels;
     Py_buffer slots, pool;
     Sheet sheet;
+    _Alignas(CACHE_LINE) float kernel[(OFFSET_CELLS * PHASES + 1) * 2 * WINDOW]; /* No entry straddles two lines here. */
 } Desk;
 
 /* The caller releases the two buffers. Python calls this again without `fields` if a later argument is wrong. */
@@ -29,7 +30,8 @@ static int to_desk(PyObject *fields, void *address) {
         bool fits = is_bundle(sheet->rows) && sheet->side >= -1 && sheet->side <= 1 &&
                     holds(&desk->slots, tiles, sizeof(int32_t)) && (uintptr_t)sheet->pool % sizeof(float) == 0;
         fits = fits && origin >= -WINDOW && origin <= 0 && items_in(kernel, 2 * WINDOW * sizeof(float)) == OFFSET_CELLS * PHASES + 1;
-        if (fits) sheet->ray_origin = (int64_t)(origin * (1ll << FRACTION_BITS)), sheet->kernel = (const float *)PyBytes_AsString(kernel);
+        if (fits) sheet->ray_origin = (int64_t)(origin * (1ll << FRACTION_BITS));
+        if (fits) sheet->kernel = memcpy(desk->kernel, PyBytes_AsString(kernel), sizeof desk->kernel);
         const ptrdiff_t room = fits ? count_of(&desk->pool, TILE_FLOATS * sheet->rows * sizeof(float)) : 0;
         for (size_t tile = 0; fits && tile < tiles; tile++) fits = sheet->slots[tile] < room;
         if (require(fits, "The kernel, the slots and the pool must fit the plan and a bundle")) return Py_CLEANUP_SUPPORTED;

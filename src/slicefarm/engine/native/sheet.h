@@ -72,16 +72,16 @@ INLINE Source source_of(const Spreading *task, size_t angle, int side, const int
     return source;
 }
 
-/* Returns where the sample is. */
+/* Returns where the sample is. A whole vector can be read there. */
 INLINE const float *take_sample(const Source *source, size_t sample, float *restrict to, const int rows) {
     const size_t at = sample * 2 * rows;
     const float *own = source->spectrum ? source->spectrum + at : NULL;
     Complex factor = source->factors ? source->factors[sample] : (Complex){1, 0};
     const bool is_whole = !memcmp(&factor, &(Complex){1, 0}, sizeof factor);
     if (own) {
-        __builtin_prefetch(own), __builtin_prefetch(own + rows);
-        __builtin_prefetch(own + source->floats, 0, 2), __builtin_prefetch(own + source->floats + rows, 0, 2);
-        if (is_whole && !source->steady && 2 * rows >= LANES) return own;
+        UNROLLED for (int next = 0; next < 2 * rows; next += MAX_LANES)
+            __builtin_prefetch(own + next), __builtin_prefetch(own + source->floats + next, 0, 2);
+        if (is_whole && !source->steady && (2 * rows >= LANES || at + LANES <= source->floats)) return own;
     }
     factor.im *= source->side;
     if (rows >= LANES) {

@@ -151,9 +151,8 @@ class Screen:
 
 def verdicts_after(readings: np.ndarray, lines: np.ndarray, longest_run: int) -> np.ndarray:
     """Those of all projections, had each row's line of p been added to them."""
-    readings = readings.copy()
-    _native.shift_readings(readings, part_means(lines))
-    return verdicts_on(readings, longest_run)
+    _native.shift_readings(readings := _copy_of(readings), part_means(lines))
+    return _judged(readings, longest_run)
 
 
 def part_means(lines: np.ndarray) -> np.ndarray:
@@ -165,7 +164,15 @@ def part_means(lines: np.ndarray) -> np.ndarray:
 
 def verdicts_on(readings: np.ndarray, longest_run: int) -> np.ndarray:
     """Those that a sum gives all its projections."""
-    readings = readings.copy()
+    return _judged(_copy_of(readings), longest_run)
+
+
+def _copy_of(readings: np.ndarray) -> np.ndarray:
+    """numpy would copy them field by field, which takes eight times as long."""
+    return readings.view(f"V{readings.itemsize}").copy().view(readings.dtype)
+
+
+def _judged(readings: np.ndarray, longest_run: int) -> np.ndarray:
     opening, others = np.split(readings, [opening_of(len(readings))])
     histories = judge_opening(opening, longest_run)
     histories["anchor"] = 0

@@ -97,8 +97,10 @@ class Stripes:
         """As if the watched transmissions had been multiplied by `steady`, and had followed this change."""
         shares = np.zeros(self._counts.shape[:2])
         np.add.at(shares, self._part_of, self._good[: self._needed] * change.shares[: self._needed, None])
-        self._totals += self._counts * BeamChange.of(steady, change.shares).logarithms
-        self._totals += shares[..., None] * change.logarithms
+        lines = BeamChange.of(steady, change.shares).logarithms.astype(float), change.logarithms.astype(float)
+        for totals, counts, share in zip(self._totals, self._counts.astype(float), shares, strict=True):  # Cached.
+            totals += counts * lines[0]
+            totals += share[:, None] * lines[1]
 
     def survey(self, threads: Threads) -> _Survey:
         """Most of the work, which needs no centre. It is done once."""
@@ -156,7 +158,7 @@ class Stripes:
 
 
 def _means(totals: np.ndarray, counts: np.ndarray) -> np.ndarray:
-    return np.asarray(totals / np.maximum(counts, 1), np.float32)
+    return np.asarray(np.divide(totals, np.maximum(counts, 1.0), np.empty(totals.shape, np.float32)))
 
 
 def _unsteady(means: np.ndarray, reach: int, center: float) -> np.ndarray:

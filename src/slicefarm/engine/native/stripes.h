@@ -27,12 +27,16 @@ TARGET static void total_kept_lines(const void *totalling, size_t row, void *wor
 INLINE Floats misfit_of(const float *own, const float *other, float shift) {
     const int whole = (int)floorf(shift);
     const float share = shift - (float)whole;
-    Floats squares[2 * POWER_REACH + 1], threes[3];
+    enum { LAST = 2 * POWER_REACH, APART = LANES < LAST ? 1 : LAST };
+    Floats squares[LAST + 1], threes[3];
     own += SPARE, other += SPARE + whole;
-    UNROLLED for (int at = 0; at <= 2 * POWER_REACH; at++) {
+    UNROLLED for (int at = 0; at <= LAST; at += APART) {
         const Floats left = load(other + at), gap = load(own + at) - (share ? left + share * (load(other + at + 1) - left) : left);
         squares[at] = gap * gap;
     }
+#define ONWARDS(lane) (lane + AT + (lane + AT >= LANES) * (LANES - APART)) % (2 * LANES)
+#define BETWEEN(at) { enum { AT = at }; if (APART > 1) squares[AT] = SHUFFLE(squares[0], squares[LAST], ONWARDS); }
+    BETWEEN(1) BETWEEN(2) BETWEEN(3) BETWEEN(4) BETWEEN(5) BETWEEN(6) BETWEEN(7) /* The two ends hold their columns. */
     UNROLLED for (int at = 0; at < 3; at++) threes[at] = squares[3 * at] + squares[3 * at + 1] + squares[3 * at + 2];
     return threes[0] + threes[1] + threes[2];
 }

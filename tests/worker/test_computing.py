@@ -16,6 +16,7 @@ from slicefarm.worker.computing import Computer
 from slicefarm.worker.conveyor import ComputeChunk
 from slicefarm.worker.job import Job
 from slicefarm.worker.known_scan import KnownScan
+from slicefarm.worker.pieces import LocalSums
 from tests.bands import cut_band
 from tests.coordinator.stage import settings
 from tests.worker.workshop import Acquisition, Workshop, declared, pixels_of
@@ -95,3 +96,31 @@ async def test_a_lone_awaited_row_closes_ahead_of_its_bundle(monkeypatch, awaite
         job.scan.awaited, before = awaited, len(computer.sectors(job, 0))
         assert pixels_of(computer.final_slice(job, 5)) == made.reconstructed()[5]
         assert [row for row in range(8) if len(computer.sectors(job, row)) > before] == corrected
+
+
+@pytest.mark.parametrize("fails", [False, True])
+async def test_an_awaited_row_does_not_wait_for_the_closing_flats_of_other_bundles(monkeypatch, fails):
+    made, real_add, may_go_on = Acquisition(declared(20, closing_flats=2)), LocalSums.add, threading.Event()
+
+    def add(sums, kind, frames, measured_deg):
+        if kind == "flats" and sums.shown and frames.shape[1] == 16:
+            assert may_go_on.wait(60)
+            if fails:
+                raise MemoryError
+        real_add(sums, kind, frames, measured_deg)
+
+    def closed(row):
+        with shop.computer.closing(job, row):
+            return shop.computer.final_slice(job, row).pixels.image.tobytes()
+
+    monkeypatch.setattr(LocalSums, "add", add)
+    with Workshop(made, task_rows=20) as shop:
+        monkeypatch.setattr(shop, "_close", lambda: False)
+        await shop.take([])
+        (job,), expected = shop.conveyor.jobs.values(), made.reconstructed()
+        job.scan.awaited_earlier = {17}
+        await shop.take(range(made.settings.frames))
+        assert job.summed and closed(17) == expected[17]
+        may_go_on.set()
+        with pytest.raises(MemoryError) if fails else contextlib.nullcontext():
+            assert closed(3) == expected[3]

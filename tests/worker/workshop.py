@@ -136,9 +136,13 @@ class Workshop(contextlib.ExitStack):
             self.conveyor.chunk_computed(chunk)
         return bool(chunk)
 
+    def _final_slice(self, job, row):
+        with self.computer.closing(job, row):
+            return self.computer.final_slice(job, row)
+
     def _close(self):
         if batch := self.conveyor.next_return(1):
-            closed = {row: self.computer.final_slice(batch.job, row) for row in batch.rows}
+            closed = {row: self._final_slice(batch.job, row) for row in batch.rows}
             self.conveyor.cannot_close(batch, [row for row in closed if not closed[row]])
             self.slices |= {row: pixels_of(closed[row]) for row in batch.rows}
             batch.job.told_rows.update(batch.rows)

@@ -52,7 +52,7 @@ class _Turns:
     pool: Executor
     _last: Future[float] | None = None
 
-    def submit(self, work: Callable[[], float]) -> asyncio.Future[float]:
+    def submit(self, work: Callable[[], float]) -> Future[float]:
         def run() -> None:
             try:
                 done.set_result(work())
@@ -66,7 +66,7 @@ class _Turns:
         before, self._last = self._last, (done := Future[float]())
         done.set_running_or_notify_cancel()
         before.add_done_callback(begin) if before else begin()
-        return asyncio.wrap_future(done)
+        return done
 
 
 @dataclass(eq=False)
@@ -78,6 +78,10 @@ class _Piece:
     is_bundle: bool = False
     fork: Fork | None = None
     sums: LocalSums | ForkedSums | None = None
+    behind: Future[float] | None = None
+    """Closing flats that it takes while an awaited row of another piece goes ahead."""
+    error: Exception | None = None
+    """Of those."""
 
 
 class Computer:
@@ -112,9 +116,8 @@ class Computer:
         """Chunks are added in the order of these calls."""
         if chunk.is_first or chunk.job not in self._pieces:
             self._pieces[chunk.job] = self._new_pieces(chunk.job)
-        pieces = sorted(self._pieces[chunk.job], key=lambda piece: chunk.job.scan.awaited.isdisjoint(piece.rows))
-        steps = [piece.turns.submit(partial(self._add, chunk, piece, self._unpacked(chunk, piece))) for piece in pieces]
-        job, elapsed_s = chunk.job, sum(await asyncio.gather(*steps)) / (self._cores if pieces[0].is_bundle else 1)
+        job, elapsed_s = chunk.job, sum(await asyncio.gather(*map(asyncio.wrap_future, self._submit(chunk))))
+        elapsed_s /= self._cores if self._pieces[job][0].is_bundle else 1
         work = len(job.exact_rows or job.task.rows), len(chunk.frames) * (chunk.kind == "projections")
         updates = job.as_summed.updates(*work)
         self._usage.updates += updates
@@ -134,8 +137,12 @@ class Computer:
         return sums.sectors(index)
 
     def closing(self, job: Job[Pixels], row: int) -> contextlib.AbstractContextManager[object]:
-        """For a thread that calls `final_slice`, until it has packed that."""
-        return fork.closing if (fork := self._piece(job, row).fork) else contextlib.nullcontext()
+        """For a thread that calls `final_slice`, until it has packed that. It waits for the row's closing flats."""
+        if (piece := self._piece(job, row)).behind:
+            piece.behind.result()
+        if piece.error:
+            raise copy.copy(piece.error)
+        return piece.fork.closing if piece.fork else contextlib.nullcontext()
 
     def final_slice(self, job: Job[Pixels], row: int) -> Finished | None:
         """Once the job is summed. None if the row needs another pass.
@@ -171,7 +178,8 @@ class Computer:
     async def calibrate(self) -> None:
         """Measures the speed on a made-up chunk, when there is no real work to go by. One measurement is noisy."""
         self._threads.memory.lend()
-        latest, before = await self._team_turns.submit(self._probe_samples_per_s), self.speed.samples_per_s
+        latest = await asyncio.wrap_future(self._team_turns.submit(self._probe_samples_per_s))
+        before = self.speed.samples_per_s
         self.speed = Speed(latest if before == math.inf else before + _MOST_WEIGHT * (latest - before), self._cap)
 
     def _piece(self, job: Job[Pixels], row: int) -> _Piece:
@@ -190,6 +198,22 @@ class Computer:
             for rows, seat in job.seats.items()
         ]
         return own or [_Piece(job.task.rows, _Turns(self.for_steps) if job.settings.steps else self._team_turns)]
+
+    def _submit(self, chunk: ComputeChunk[Pixels]) -> list[Future[float]]:
+        """Awaited rows go first. Closing flats are much work for each piece, so those rows do not wait for others'."""
+
+        def step(add: Callable[..., float], piece: _Piece) -> Future[float]:
+            return piece.turns.submit(partial(add, chunk, piece, self._unpacked(chunk, piece)))
+
+        awaited, pieces = chunk.job.scan.awaited, self._pieces[chunk.job]
+        others = [piece for piece in pieces if awaited.isdisjoint(piece.rows)]
+        steps = [step(self._add, piece) for piece in pieces if piece not in others]
+        if not (steps and chunk.is_last and chunk.kind == "flats"):
+            return steps + [step(self._add, piece) for piece in others]
+        steps += [piece.turns.submit(float) for piece in others]  # Their earlier chunks must have ended.
+        for piece in others:
+            piece.behind = step(self._add_behind, piece)
+        return steps
 
     def _unpacked(self, chunk: ComputeChunk[Pixels], piece: _Piece) -> Iterator[NDArray[np.generic]]:
         """One core unpacks what stays in its cache, as it goes. For a team it is done ahead."""
@@ -235,6 +259,13 @@ class Computer:
             _burn_until(began + updates / self._cap)
             list(others)
         return time.monotonic() - began
+
+    def _add_behind(self, chunk: ComputeChunk[Pixels], piece: _Piece, steps: Iterator[NDArray[np.generic]]) -> float:
+        try:
+            return self._add(chunk, piece, steps)
+        except Exception as error:
+            piece.error = copy.copy(error)  # Its traceback would keep the job alive.
+            return 0
 
     def _probe_samples_per_s(self) -> float:
         rows, columns, angles = 16, 1024, 64

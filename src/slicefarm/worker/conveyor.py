@@ -59,6 +59,7 @@ class ComputeChunk(Generic[Pixels]):
     kind: FrameKind
     frames: list[Pixels]
     is_first: bool = False
+    is_last: bool = False
     """Of a pass over the job's frames."""
 
 
@@ -195,7 +196,7 @@ class Conveyor(Generic[Pixels]):
                 ready = itertools.takewhile(job.staged.__contains__, (position for _, position in alike))
                 frames = [job.staged[position] for position in ready]
                 job.computing += len(frames)
-                return ComputeChunk(job, kind, frames, not start)
+                return ComputeChunk(job, kind, frames, not start, start + len(frames) == len(job.order))
         return None
 
     def chunk_computed(self, chunk: ComputeChunk[Pixels]) -> None:

@@ -27,3 +27,35 @@ Only a narrower kernel, fewer taps or fewer samples can halve it, and the invers
 
 **A wrong lead.** A worker with 32 rows seemed to spend 89 ms a slice in Python and numpy. Most of that is the report's rows and the centre search, which cost about 3 s for a scan of any height.
 In the summing processes, Python and numpy take 20 ms of 220.
+
+## What each change gained
+
+These are ms of CPU on that busy machine, with the two versions side by side or by turns in one process. None changes a byte.
+
+| Change | Before | After |
+|---|---|---|
+| **Even shares.** Rows on the busier of two cores, for a worker with 40; with 48 | 24; 32 | 20; 24 |
+| **An awaited row closes alone.** From the centre to its pixels, in a bundle of 16 | 204 | 80 |
+| **It does not wait for other bundles' closing flats.** Bundles before it on a core that has five, derived | 5 | 2 at most |
+| Whole vectors for the late lines of small bundles: the corrections of 8 rows; of 4 | 140; 85 | 99; 74 |
+| The closing flats of 16 rows: each square once when parts are matched, readings copied as bytes, totals corrected in the cache | 146 | 112 |
+| Adding a lone row: its lines are stored through a transpose, and the kernel's table is aligned | 312 | 282 |
+
+A row costs 1.15 times as much in a bundle of 8 as in one of 16, 1.45 times in one of 4, and 2.5 times alone. So shares go in steps of 4, and are made of bundles as large as can be.
+The spare forks for uneven counts are gone, which halves the processes and the memory that is set aside for them.
+
+An awaited row could also have had a sum of its own throughout the scan. That costs 2.5 slices more, and works only if the reader comes before the first frame.
+Instead its low samples are copied out of the bundle at the end. The bundle later corrects that row again with the others, which costs nothing, since they share its vectors.
+
+## What failed
+
+- **Half the samples** (`experiments/thinned_rays.patch`). Lines are padded to 4,608 in place of 4,096, and outside the core only every other sample is spread, with the same kernel in a window of up to 9 cells.
+  That is 41% fewer operations, but spreading only fell from 44 ms to 39, since a ray still crosses as many cells. All adding gained 4% with AVX-512 and 11% with AVX2, and the corrections lost 7%.
+  In 22 awkward scans, the worst binned error rose from 0.012 of the noise to 0.035.
+- **Asking for the next columns during an FFT** moved 2 ms of the inversion from one function to another. Writing the half-inverted grid past the caches gained nothing either.
+- **Placing a ray's windows in vectors**, ahead of adding them, gained 2% for 16 rows and up to 6% for one, for 40 more lines. Widening a lone row's window to aligned vectors lost 7%.
+- Passes of 2, 8 or 16 projections, building without `-fwrapv`, and rounding with AVX-512 were all within 3%.
+
+Two more were not built. Each would save about 4% of the closing by its count of operations, and change the bytes: spreading late lines along only every fourth ray away from the seams, and spreading the core during the scan into one ring for each sample.
+The rings cannot be surveyed before the closing flats, whose noise is most of what differs between two parts of a scan. [That was tried](engine-cpu.md#what-failed-or-was-not-built).
+The narrow kernel stays out for [its ghosts](bugs/engine/a-30th-of-the-noise.md#a-late-centre).

@@ -111,7 +111,7 @@ async def test_an_awaited_row_does_not_wait_for_the_closing_flats_of_other_bundl
 
     def closed(row):
         with shop.computer.closing(job, row):
-            return shop.computer.final_slice(job, row).pixels.image.tobytes()
+            return pixels_of(shop.computer.final_slice(job, row))
 
     monkeypatch.setattr(LocalSums, "add", add)
     with Workshop(made, task_rows=20) as shop:

@@ -322,3 +322,14 @@ def test_no_core_has_more_than_its_share_of_the_rows(cores, tasks, heights):
 def test_cores_close_different_bundles():
     compute_all(conveyor := wide_conveyor(4, (0, 64)))
     assert {conveyor.next_return(9).rows[0] // 16 for _ in range(4)} == {0, 1, 2, 3}
+
+
+def test_a_chunk_that_ends_after_its_job_was_replaced_takes_no_frame_from_the_new_one():
+    conveyor = wide_conveyor(1, (0, 4), center=None)
+    chunk, far_off = conveyor.next_compute(Speed(1e12)), ScanNews("a", None, [], 0, [], [], [], center=700)
+    conveyor.orders_received(WorkerOrders("term", [Task("a", 0, 4)], [far_off], []))
+    conveyor.chunk_computed(chunk)
+    fetch_all(conveyor)
+    compute_all(conveyor)
+    (job,) = conveyor.jobs.values()
+    assert job is not chunk.job and job.summed

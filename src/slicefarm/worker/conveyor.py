@@ -394,7 +394,7 @@ class Conveyor(Generic[Pixels]):
             if not old.position + old.computing and old.settings is not scan.settings:
                 old.choose_method()
             return old
-        return self._new_job(task, scan, parts, old.staged if old and old.scan is scan else {})
+        return self._new_job(task, scan, parts, old.staged.copy() if old and old.scan is scan else {})
 
     def _new_job(self, task: Task, scan: KnownScan, parts: list[Part], staged: dict[int, Pixels]) -> Job[Pixels]:
         band_bytes = max(len(task.rows), len(scan.band(task))) * scan.settings.row_bytes

@@ -325,7 +325,7 @@ def test_cores_close_different_bundles():
 
 
 def test_a_chunk_that_ends_after_its_job_was_replaced_takes_no_frame_from_the_new_one():
-    conveyor = wide_conveyor(1, (0, 4), center=None)
+    conveyor = wide_conveyor(1, (0, 4), center=None, flats=2)
     chunk, far_off = conveyor.next_compute(Speed(1e12)), ScanNews("a", None, [], 0, [], [], [], center=700)
     conveyor.orders_received(WorkerOrders("term", [Task("a", 0, 4)], [far_off], []))
     conveyor.chunk_computed(chunk)

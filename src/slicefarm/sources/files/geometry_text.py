@@ -12,24 +12,27 @@ from slicefarm.sources.files.angle_text import MAX_BYTES, SPELLINGS
 from slicefarm.sources.files.contents import reading
 
 _NUMBER = re.compile(r"[-+]?(?:\d+[.,]?\d*|[.,]\d+)(?:e[-+]?\d+)?|[-+]?(?:nan|inf)", re.I | re.A)
-_DOWN_FIRST = re.compile(r"\W*(?:d|shift\W?_?)?(?:y|v|z|rows?|vert\w*)(?![a-z])", re.I)
+_DOWN, _ACROSS = (
+    re.compile(rf"\W*(?:d|shift[ _]?)?(?:{names})(?![a-z])", re.I)
+    for names in (r"y|v|z|rows?|vert\w*", r"x|u|col\w*|hor\w*")
+)
 _SHIFTS = "Each line has two numbers: the shift towards higher columns, and that towards higher rows."
 _LENS = "Discorpy saves a line for each of xcenter, ycenter, factor0, factor1 and so on, such as `xcenter = 1023.5`."
 
 
 def read_shifts(path: Path) -> tuple[tuple[float, float], ...]:
-    """The first line may have titles."""
-    shifts = list[tuple[float, float]]()
-    for place, (number, line) in enumerate(_lines(path)):
+    """Titles may come first. If they begin with the rows' shift, so do the lines."""
+    shifts, order = list[tuple[float, float]](), 1
+    for number, line in _lines(path):
         with reading(path, csv.Error):
             cells = _cells(line)
-        if not place and not any(map(_NUMBER.fullmatch, cells)):
-            if _DOWN_FIRST.match(line):
-                raise invalid(f"Line {number} of {path.name}, {line[:40]!r}, has the rows' shift first. {_SHIFTS}")
+        if not shifts and not _NUMBER.fullmatch(cells[0]) and not (len(cells) == 2 and _NUMBER.fullmatch(cells[1])):
+            order = -1 if len(cells) == 2 and _DOWN.match(cells[0]) and _ACROSS.match(cells[1]) else order
         elif len(cells) != 2:
             raise invalid(f"Line {number} of {path.name}, {line[:40]!r}, has {len(cells)} values. {_SHIFTS}")
         else:
-            shifts.append((_number(cells[0], number, path), _number(cells[1], number, path)))
+            sideways, along = (_number(cell, number, path) for cell in cells[::order])
+            shifts.append((sideways, along))
     if not shifts:
         raise invalid(f"{path.name} has no numbers, from line 1 on. {_SHIFTS}")
     return tuple(shifts)

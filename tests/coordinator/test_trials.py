@@ -1,0 +1,77 @@
+"""The leader ties a scan to the steps that its workers have tried."""
+
+import pytest
+
+from slicefarm.model.errors import Problem
+from slicefarm.model.steps import Installed, Step, engine_with
+from tests.coordinator.stage import ENGINE, Stage, settings
+
+ASKED = settings(steps=["smooth:width=2"])
+
+
+def found(version="1", digest="d", seconds=1e-5):
+    fields = {"version": version, "digest": digest, "seconds": seconds}
+    return (Step("smooth", {"width": 2}, Installed(stage="sinogram", margin_rows=0, sizes=ASKED.sizes, **fields)),)
+
+
+def answer(stage, *answers):
+    """One for each worker. None is no answer."""
+    with pytest.raises(Problem, match="trying the steps smooth"):
+        stage.accept("g/a", ASKED)
+    (trial,) = stage.report("w0", []).trials
+    for name, own in zip(stage.workers, answers, strict=True):
+        engines = () if not isinstance(own, tuple) else (engine_with(ENGINE, own),)
+        stage.workers[name] = {"tried": {trial.id: own} if own else {}, "other_engines": engines}
+    stage.wait(0.2)
+
+
+def test_rows_go_to_the_workers_that_agree_with_most_others():
+    answer(stage := Stage(workers=5), found("2"), found(), found(digest="e"), found(), "Step 'smooth' is absent.")
+    stage.save(scan := stage.accept("g/a", ASKED))
+    stage.wait(20)
+    assert scan.declared.own_steps[0].found.version == "1"
+    assert {name for name in stage.workers if stage.rows(name)} <= {"w1", "w3"} and stage.rows("w1") + stage.rows("w3")
+    assert [trial.id for trial in stage.report("w0", []).trials] == [scan.header.engine]
+
+
+def test_a_worker_that_gives_no_answer_is_not_waited_for_long():
+    answer(stage := Stage(), found(), None)
+    with pytest.raises(Problem, match="trying"):
+        stage.accept("g/a", ASKED)
+    stage.wait(2.5)
+    assert stage.accept("g/a", ASKED)
+
+
+def test_a_step_that_no_worker_has_is_refused_and_looked_for_again_next_time():
+    answer(stage := Stage(), *["Step 'smooth' is not installed."] * 2)
+    with pytest.raises(Problem, match="not installed") as raised:
+        stage.accept("g/a", ASKED)
+    assert raised.value.status == 422
+    answer(stage, found(), found())
+    assert stage.accept("g/a", ASKED)
+
+
+def test_admission_counts_a_step_s_time():
+    answer(stage := Stage(), *[found(seconds=15)] * 2)
+    with pytest.raises(Problem, match="lack of compute"):
+        stage.accept("g/a", ASKED)
+
+
+def test_two_versions_of_a_slice_fail_the_scan_and_set_no_worker_aside():
+    answer(stage := Stage(), found(), found())
+    stage.save(scan := stage.accept("g/a", ASKED))
+    stage.result("w0", scan, 5, engine=scan.header.engine)
+    stage.result("w1", scan, 5, digest="d2", engine=scan.header.engine)
+    stage.farm.time_passed(0.1)
+    assert scan.state == "failed" and "smooth is not deterministic" in scan.header.reason
+    assert len(stage.farm.fleet.healthy_workers()) == 2
+
+
+@pytest.mark.parametrize("correction", [{"steps": ["a"]}, {"beam_hardening": (2,)}, {"ring_method": "sorting"}])
+def test_corrections_wait_for_the_cluster_s_version(correction):
+    stage = Stage()
+    stage.finish(scan := stage.accept("g/a", settings()))
+    stage.farm.staffing.engine = "fourier-9:0"
+    for ask in (lambda: stage.accept("g/b", settings(**correction)), lambda: stage.rerun("g/b", scan, **correction)):
+        with pytest.raises(Problem, match=f"{next(iter(correction))} needs cluster version 8"):
+            ask()

@@ -11,6 +11,7 @@ from slicefarm.model.records import LEADER_KEY
 from slicefarm.store.keeping import pack
 from slicefarm.store.saving.copies import CopyWriter
 from slicefarm.store.saving.receipts import Receipts
+from slicefarm.worker.known_scan import KnownScan
 
 
 def _nothing(*_: object) -> None:
@@ -43,6 +44,7 @@ SAFEGUARDS: dict[str, tuple[Callable[[], None], list[str], list[str]]] = {
     "sync of the archive's folders": (lambda: replace(FolderArchive, sync=_nothing), ["blackout"], ["scientist"]),
     "second copy": (_take_out_the_second_copy, ["empty"], ["detector"]),
     "fence": (_take_out_the_fence, ["pause"], ["detector", "readers"]),
+    "beginning again": (lambda: replace(KnownScan, is_overturned_by=_nothing), ["late"], ["detector", "rivals"]),
     "receipts": (lambda: replace(Receipts, _append=_nothing), [], ["detector", "rebuild"]),
 }
 """How to take each out, and the faults and the work that should miss it."""

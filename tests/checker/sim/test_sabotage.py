@@ -6,7 +6,7 @@ import pytest
 
 from checker.sim.launch import simulate
 
-SAFEGUARDS = ["sync of a pack's folder", "second copy", "fence"]
+SAFEGUARDS = ["sync of a pack's folder", "second copy", "fence", "beginning again"]
 MOST_SEEDS = 200
 """One seed in four or more fails, so whichever way a change deals them, one among these does."""
 

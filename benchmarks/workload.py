@@ -78,7 +78,7 @@ class Workload:
     fps: float = flag(100.0, "frames a second")
     tolerance: float | None = flag(None, "of the rounding of slices; 0 is none (default: by the noise)", float)
     correct: str = flag("", "any of shifts, lens, hardening and sorting, with commas between. The frames need none")
-    paganin: float = flag(0.0, "delta/beta for phase retrieval at 20 keV, 160 mm and 2 um; 55 has margins of 20 rows")
+    paganin: float = flag(0.0, "delta/beta for phase retrieval at 20 keV, 160 mm and 2 um; 55 has margins of 17 rows")
     ordinary: bool = flag(False, "remove rings, send half of the flats last as closing flats, and give no centre")
     off_middle: float | None = flag(None, "columns from the detector's middle to the axis (default: 0.8%%)", float)
     turn_deg: float = flag(180.0, "what the angles cover; 360 is a full turn")

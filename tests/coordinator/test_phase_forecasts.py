@@ -5,7 +5,7 @@ import pytest
 from slicefarm.coordinator.core.admitting.outlook import Outlook
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.speed import Speed
-from tests.coordinator.stage import Stage, settings
+from tests.coordinator.stage import Stage, kestrel, settings
 
 OPTICS = {"energy_kev": 20, "distance_mm": 200, "pixel_size_um": 1}
 
@@ -55,3 +55,14 @@ def test_a_sweep_of_very_short_lines_costs_as_much_as_one_of_64_columns():
         return stage.farm.statuses.of(stage.rerun("g/sweep", source, sweep=sweep)).time_left_s
 
     assert forecast_s(16) == pytest.approx(forecast_s(64), rel=0.1) == forecast_s(128) / 2
+
+
+@pytest.mark.parametrize("usual", [6e7, 1.2e8, 2.4e8])
+def test_a_live_scan_gets_the_quickest_workers_and_as_many_as_the_link_can_feed(usual):
+    stage = Stage(workers=64, link_mb_s=1000)
+    speeds = {name: usual * 4 ** (number * 5 % 64 / 63 - 0.5) for number, name in enumerate(stage.workers)}
+    stage.workers = {name: {"speed": Speed(speed), "memory_gb": 3.4} for name, speed in speeds.items()}
+    stage.wait(0.2)
+    ordinary = {"center": None, "remove_rings": True, "darks": 10, "flats": 20, "closing_flats": 10, "deadline_s": 600}
+    stage.accept("g/a", kestrel(**ordinary, paganin=55, energy_kev=20, distance_mm=160, pixel_size_um=2))
+    assert [len(stage.rows(name)) for name in sorted(speeds, key=speeds.get)] == [0] * 32 + [64] * 32

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from experiments import phase
 from slicefarm import engine
+from slicefarm.model.engines import for_engine
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Sweep
 from tests.engine.scans import noisy_scan, reader, slices_of
@@ -62,17 +63,20 @@ def test_a_half_acquisition_is_filtered_before_it_is_stitched():
     assert found.tobytes() == slices_of(settings, frames).tobytes()
 
 
-def digest():
+def digest(version):
     settings, frames = noisy_scan(20, 101, 9, paganin=20, tolerance=0, **OPTICS)
     frames = {kind: (np.arange(some.size) ** 2 * 7919 % 4001).reshape(some.shape) for kind, some in frames.items()}
     frames = {"darks": frames["darks"] // 16, "flats": frames["flats"] + 3000, "projections": frames["projections"]}
-    settings = replace(settings, angles_deg=tuple(range(0, 180, 20)))
+    settings = for_engine(version, replace(settings, angles_deg=tuple(range(0, 180, 20))))
     return xxhash.xxh3_64_hexdigest(slices_of(settings, {k: some.astype("u2") for k, some in frames.items()}).tobytes())
 
 
-def test_the_bytes_are_pinned_whatever_features_numpy_and_libm_use():
+@pytest.mark.parametrize(("version", "pinned"), [("fourier-9", "5dbead93d5c994ae"), ("fourier-10", "44b8334c52dcb2fe")])
+def test_the_bytes_are_pinned_whatever_features_numpy_and_libm_use(version, pinned):
     """If they have to change, so must the engine's version."""
-    assert digest() == without_cpu_features(f"from {__name__} import digest; print(digest())") == "5dbead93d5c994ae"
+    assert (
+        digest(version) == without_cpu_features(f"from {__name__} import digest; print(digest({version!r}))") == pinned
+    )
 
 
 def test_a_range_of_rows_and_a_sweep_have_the_bytes_of_the_whole():

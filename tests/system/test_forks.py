@@ -17,9 +17,11 @@ from tests.system.test_series import begin, random_series, send, volume
 from tests.waiting import eventually
 
 
-def begun(farm, off_middle=5.3, withheld=CLOSING, step_deg=0.45):
+def begun(farm, off_middle=5.3, withheld=CLOSING, step_deg=0.45, **more):
     phantom = Phantom(rows=20, angles_deg=np.arange(400) * step_deg, off_middle=off_middle, photons=3000)
-    farm.open(scan := Searched(random_scan().name, msgspec.to_builtins(phantom.settings(**ORDINARY)), phantom.frames()))
+    farm.open(
+        scan := Searched(random_scan().name, msgspec.to_builtins(phantom.settings(**ORDINARY | more)), phantom.frames())
+    )
     farm.send(scan, [slot for slot in scan.slots if slot not in withheld])
     sent = 1 - sum(kind == "projections" for kind, _ in withheld) / 400
     eventually(lambda: farm.total("updates") >= sent * scan.updates)
@@ -39,8 +41,9 @@ def has_ended(process):
         return True
 
 
-def test_forks_give_previews_and_the_bytes_of_reconstruct_and_then_let_the_sums_go(start_farm):
-    scan = begun(farm := start_farm(workers=1, worker_cores=2))
+@pytest.mark.parametrize("more", [{}, {"paganin": 10, "energy_kev": 20, "distance_mm": 160, "pixel_size_um": 2}])
+def test_forks_give_previews_and_the_bytes_of_reconstruct_and_then_let_the_sums_go(start_farm, more):
+    scan = begun(farm := start_farm(workers=1, worker_cores=2), **more)
     assert len(summing(farm)) >= 2
     reply = eventually(lambda: farm.ask("GET", f"{scan_path(scan.name)}/previews/17"))
     assert np.isfinite(np.load(io.BytesIO(reply.content))).all()

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import ScanNews, Windows, WorkerOrders
+from slicefarm.model.recipe import Origin, Rerun
 from slicefarm.model.records import Record
 from slicefarm.model.speed import Speed
 from slicefarm.worker.conveyor import Conveyor, Return
@@ -277,8 +278,9 @@ def test_only_a_fetch_from_the_archive_is_said_to_hang(from_archive):
     assert job.progress_at(107).hanging_s == 1 * from_archive
 
 
-def wide_conveyor(cores, *tasks, **recipe):
-    conveyor, wide = Conveyor(WorkerSettings(cores=cores, chunk_angles=4)), settings(64, 1024, 200, **recipe)
+def wide_conveyor(cores, *tasks, memory_mb=None, **recipe):
+    conveyor = Conveyor(WorkerSettings(cores=cores, chunk_angles=4, memory_mb=memory_mb))
+    wide = settings(64, 1024, 200, **recipe)
     news = ScanNews("a", wide, [(position, Record("d", ())) for position in range(wide.frames)], 0, [], [], [])
     conveyor.orders_received(WorkerOrders("term", [Task("a", *rows) for rows in tasks], [news], []))
     fetch_all(conveyor)
@@ -287,10 +289,34 @@ def wide_conveyor(cores, *tasks, **recipe):
 
 @pytest.mark.parametrize(
     ("cores", "recipe", "bundles"),
-    [(2, {}, [range(3, 19), range(19, 30)]), (14, {}, []), (2, {"tilt_deg": 0.1}, []), (2, {"tolerance": 0}, [])],
+    [(2, {}, [range(3, 19), range(19, 30)]), (14, {}, []), (2, {"tolerance": 0}, [])],
 )
-def test_a_job_is_split_only_if_most_cores_get_a_bundle_and_no_margin_is_repeated(cores, recipe, bundles):
+def test_a_job_is_split_only_if_most_cores_get_a_bundle(cores, recipe, bundles):
     assert list(wide_conveyor(cores, (3, 30), **recipe).next_compute(Speed(1e12)).job.seats) == bundles
+
+
+@pytest.mark.parametrize(
+    ("cores", "tasks", "memory_mb", "runs"),
+    [
+        (2, [(0, 64)], None, {range(32): 0, range(32, 64): 1}),
+        (2, [(0, 32), (32, 64)], None, {range(32): 0, range(32, 64): 1}),
+        (16, [(0, 64)], None, {}),
+        (2, [(0, 64)], 100, {}),
+    ],
+)
+def test_with_margins_a_core_gets_one_tall_run_if_there_is_room_for_them(cores, tasks, memory_mb, runs):
+    conveyor = wide_conveyor(cores, *tasks, memory_mb=memory_mb, tilt_deg=1)
+    while conveyor.next_compute(Speed(1e12)):
+        pass
+    assert {rows: seat for job in conveyor.jobs.values() for rows, seat in job.seats.items()} == runs
+
+
+def test_a_reruns_first_job_gets_all_cores():
+    conveyor = wide_conveyor(2, (0, 8), (8, 16), (16, 24))
+    conveyor.scans["a"].origin = Origin(scan="g/a", scan_id="0", rows=64, asked=Rerun())
+    while conveyor.next_compute(Speed(1e12)):
+        pass
+    assert [list(map(len, job.seats)) for job in conveyor.jobs.values()] == [[4, 4], [8], [8]]
 
 
 def test_a_job_of_one_bundle_leaves_the_other_cores_to_later_jobs():

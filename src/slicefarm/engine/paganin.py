@@ -18,7 +18,7 @@ from slicefarm.engine.flat_field import SHADED, FlatField, readable
 from slicefarm.engine.fourier import fft_size, twiddles
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import READING
-from slicefarm.model.phase import LEAST_REACH, phase_margin
+from slicefarm.model.phase import LEAST_REACH
 
 _WHOLE_DECAYS = 9
 """Where no rows have to be fetched for it, the kernel is followed this far."""
@@ -28,8 +28,8 @@ _LEAST_PADDING = 32
 class Retrieval:
     """Filters the rows `own` of a band that has their margins, except beyond the detector's edges."""
 
-    def __init__(self, decay: float, field: FlatField, own: slice, threads: Threads) -> None:
-        self._tables = _tables(field.gain.shape[1], decay, margin := phase_margin(decay))
+    def __init__(self, decay: float, margin: int, field: FlatField, own: slice, threads: Threads) -> None:
+        self._tables = _tables(field.gain.shape[1], decay, margin)
         self.raw_field, self._threads = field, threads
         self.ceiling = field.ceiling[own]
         self._stretches = list(_stretches(field.beams(), own, margin))

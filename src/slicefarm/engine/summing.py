@@ -24,7 +24,7 @@ from slicefarm.engine.verdicts import GOOD, listed
 from slicefarm.engine.zingers import Zingers
 from slicefarm.model import sectors
 from slicefarm.model.errors import invalid
-from slicefarm.model.phase import decay_pixels, phase_margin
+from slicefarm.model.phase import decay_pixels
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 
@@ -70,7 +70,7 @@ class Summing(abc.ABC):
             raise invalid(f"A sum of this scan holds 1 to {settings.slices} rows, not {rows} from row {first} on.")
         self.band, self._raw = settings.with_margins(range(first, first + rows)), settings
         self._decay = decay_pixels(settings) / settings.bin
-        margin = phase_margin(self._decay)
+        self._margin = margin = settings.phase_rows
         lines = range(max(0, first - margin), min(settings.slices, first + rows + margin))
         self._own = slice(first - lines.start, first - lines.start + rows)
         """Among the lines, which also have the margins that phase retrieval needs."""
@@ -268,7 +268,7 @@ class Summing(abc.ABC):
         self._zingers = Zingers(self._deciding) if self._settings.remove_zingers else None
         self._hindsight = Hindsight(field, self._own, self._settings, self._count) if defers else None
         if self._decay:
-            self._retrieval = Retrieval(self._decay, field, self._own, self._threads)
+            self._retrieval = Retrieval(self._decay, self._margin, field, self._own, self._threads)
             field = self._retrieval.field
         self._screen = Screen(self._settings, self._arrange(self._views(field.lit(), self._centers), flats))
         self._exposures = self._exposures if defers else {}
@@ -280,7 +280,7 @@ class Summing(abc.ABC):
         if hindsight := self._hindsight:
             self._true_field, self._band_change, self._verdicts, self._saturated, _ = self._calibration(0)
             self._steady, self._hindsight = steady_factors(self._true_field, self._deciding), None
-            self._hopeless |= hindsight.has_other_pixels(self._true_field, phase_margin(self._decay))
+            self._hopeless |= hindsight.has_other_pixels(self._true_field, self._margin)
             if not self._settings.keep_bad_frames and self._summed >= FEWEST_ANGLES:
                 self._hopeless |= hindsight.has_other_verdicts(self._steady, self._screen.verdicts)
         if self._watched and self._band_change:

@@ -3,13 +3,20 @@
 An earlier version is asked for by the class of the settings. That is no field, so no user can ask for one.
 """
 
+import functools
+
 from msgspec.structs import asdict, replace
 
+from slicefarm.model.phase import decay_pixels, phase_margin_in_10
 from slicefarm.model.scan import ScanSettings
 
 
 class AsIn10(ScanSettings, frozen=True):
     """Settings that go without whatever has changed a slice's bytes since release 0.10.0."""
+
+    @functools.cached_property
+    def phase_rows(self) -> int:
+        return phase_margin_in_10(decay_pixels(self) / self.bin)
 
 
 class AsIn09(AsIn10, frozen=True):

@@ -8,8 +8,9 @@ from slicefarm.model.processing import Processing, require_within
 _KEV_TIMES_METRES = 1.239841984e-9
 """A photon's energy times its wavelength."""
 _MOST_DECAY_PIXELS = 500
-_MARGIN_DECAYS = 5.5
-"""The kernel falls by a factor of e in each decay length. Ending it here changes no frequency by a percent."""
+_MARGIN_DECAYS, _NARROW_DECAYS, _LEAST_MARGIN = 5.5, 5.0, 8
+"""The kernel falls by a factor of e in each decay length. Ending it here changes a slice by 0.3%. A narrow filter can
+end sooner for the same, since it has weaker fringes to take out."""
 LEAST_REACH = 6
 """However short the decay is, the kernel rings for a few pixels."""
 _USUAL_KEV, _WIDE_DECAY = (0.25, 1000), 100
@@ -63,4 +64,10 @@ def check_optics(recipe: Processing, columns: int) -> None:
 
 def phase_margin(decay: float) -> int:
     """The filter takes in this many rows above a slice's own, and as many below."""
+    rows = min(_MARGIN_DECAYS * decay, max(_NARROW_DECAYS * decay, 6 * decay - 3))
+    return max(_LEAST_MARGIN, math.ceil(rows)) if decay else 0
+
+
+def phase_margin_in_10(decay: float) -> int:
+    """Up to release 0.10.0, narrow filters had wider ones."""
     return math.ceil(max(_MARGIN_DECAYS * decay, 4 * decay + LEAST_REACH)) if decay else 0

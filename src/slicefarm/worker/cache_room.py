@@ -1,11 +1,8 @@
 """How much memory the kept bands may have. They get what the running jobs leave, and give it back at once."""
 
 import asyncio
-import math
-from collections.abc import Collection
 from typing import Any
 
-from slicefarm.engine.footprint import Footprint
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages.work import Task
 from slicefarm.model.segments import outer_id
@@ -13,7 +10,7 @@ from slicefarm.net.event_loop import malloc_trim
 from slicefarm.net.memory_limit import free_bytes, total_bytes
 from slicefarm.worker.band_cache import BandCache
 from slicefarm.worker.conveyor import Conveyor
-from slicefarm.worker.job import Job
+from slicefarm.worker.seats import planned_bytes
 
 _MB_A_CORE = 1000
 """That is eight Kestrel scans, for a core that has 16 rows of each."""
@@ -38,7 +35,7 @@ class CacheRoom:
     def size_bytes(self) -> float:
         staging_bytes = max(0, self._conveyor.room_bytes())
         if self._borrowed_bytes is None and self._cache.size_bytes > staging_bytes:
-            unused_bytes = self._sums_bytes - _planned_bytes(self._conveyor.jobs.values())
+            unused_bytes = self._sums_bytes - planned_bytes(self._conveyor.jobs.values())
             spare_bytes = self._cache.size_bytes - staging_bytes + free_bytes() - _LEFT_FREE * total_bytes()
             self._borrowed_bytes = max(0, min(unused_bytes, spare_bytes))
         return min(self._most_bytes, staging_bytes + (self._borrowed_bytes or 0))
@@ -67,11 +64,3 @@ class CacheRoom:
         self._cache.fit()
         if had_bytes - self._cache.size_bytes > _WORTH_GIVING_BACK_BYTES:
             malloc_trim(0)
-
-
-def _planned_bytes(jobs: Collection[Job[Any]]) -> float:
-    """As the leader counts them. Sums that are partly on the disk have all the memory."""
-    if any(job.scan.spills for job in jobs):
-        return math.inf
-    sizes = {scan: Footprint.of(scan.settings, scan.origin) for scan in {job.scan for job in jobs}}
-    return sum(sizes[job.scan].margins_bytes + len(job.task.rows) * sizes[job.scan].row_bytes for job in jobs)

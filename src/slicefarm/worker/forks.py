@@ -34,12 +34,12 @@ from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FrameKind
 from slicefarm.net.event_loop import malloc_trim
 from slicefarm.worker.pieces import Finished, LocalSums, Order
+from slicefarm.worker.seats import MOST_RUN_BYTES
 from slicefarm.worker.spilling import FiledMemory, Place, SectorFile, may_map_files
 
 log = logging.getLogger(__name__)
 
-ROOM_BYTES = 1 << 25
-"""A bundle's rows of any one frame fit."""
+ROOM_BYTES = MOST_RUN_BYTES
 _IDLE_S, _LONG_IDLE_S = 1.0, 10.0
 """After these, a fork lends its sums' memory to the system, and gives back its heap."""
 _LEAST_BYTES_A_CORE = 1e9

@@ -118,8 +118,9 @@ class Job(Generic[Pixels]):
 
     @property
     def can_be_split(self) -> bool:
-        """Margins would be computed again for each run of its rows, and steps need a lane of their own."""
-        return self.in_sectors and not (self.scan.sweep or self.settings.margin_rows or self.settings.steps)
+        """Steps need a lane of their own. Sums that spill have no memory to hold their margins more than once."""
+        lacks_room = self.scan.spills and self.settings.margin_rows
+        return self.in_sectors and not (self.scan.sweep or self.settings.steps or lacks_room)
 
     def seat_of(self, row: int) -> object:
         """Rows with the same one may have to wait for each other when they are closed."""

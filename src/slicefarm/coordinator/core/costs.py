@@ -16,8 +16,11 @@ LOOKAHEAD_S = 1.5
 """A worker gets its next task this long before it would run out of work."""
 _BAND_S, _SLICE_S = 10e-6, 300e-6
 """What one takes a worker, however small it is."""
-_SPARE_ADDING, _SPARE_FETCHING, _SPARE_RETURNING = 2, 1.25, 4
-"""A team is planned as if each took this many times as long, since machines and paths differ that much."""
+_SPARES = 2, 1.25, 4
+"""A team is planned as if adding, fetching and closing took so many times as long, since machines and paths differ."""
+_LIKELY = 1, 1.1, 0.25
+"""What they took at full size with phase retrieval, whose closing `Speed` gives at its worst."""
+_AS_SOON = 1.05
 _WORTH_PARTS_S, _WORTH_PARTS_A_SLICE_S = 0.25, 0.0005
 _PARTED_TAIL = 0.45
 """Of the time that whole slices take on the link."""
@@ -106,23 +109,28 @@ def fewest_shares(
     alone, total_ahead_s = Costs.of(scan, usual), list(accumulate(ahead_s))
     returned = _PARTED_TAIL if isinstance(scan, Scan) and goes_in_parts(scan, link_bytes_per_s) else 1
 
-    def tail_s(shares: int, spare_adding: float = _SPARE_ADDING, spare_returning: float = _SPARE_RETURNING) -> float:
+    def tail_s(shares: int, spares: tuple[float, float, float] = _SPARES) -> float:
+        spare_adding, spare_fetching, spare_returning = spares
         workers, height = min(shares, len(ahead_s)), math.ceil(rows / shares)
         turns, together = math.ceil(shares / workers), Costs.of(scan, usual, link_bytes_per_s / workers)
         adding_s = total_ahead_s[workers - 1] / workers + turns * alone.summing_s(height, settings.angles)
-        fetching_s = _SPARE_FETCHING * turns * together.fetching_s(height, settings.angles)
+        fetching_s = spare_fetching * turns * together.fetching_s(height, settings.angles)
         staged = usual.staging_bytes / (turns * settings.band_rows(height) * settings.row_bytes * settings.frames)
         fetched_in_time_s = min(left_s, staged * fetching_s) if is_cold else left_s
         summed_s = max(0, spare_adding * adding_s - left_s * (not is_cold), fetching_s - fetched_in_time_s)
-        return summed_s + turns * height * max(spare_returning * alone.returning_s, returned * together.returning_s)
+        crossing_s = _SLICE_S + settings.packed_slice_bytes / together.bytes_per_s
+        return summed_s + turns * height * max(spare_returning * alone.returning_s, returned * crossing_s)
 
     at_risk_s = usual.speed.adding_s(settings, rows, settings.angles) if scan.unsaved and not is_cold else 0
     safe = math.ceil(at_risk_s / (AT_RISK * settings.deadline_s))
     fewest = max(math.ceil(rows / most_rows), min(safe, rows, len(ahead_s)))
     most = max(fewest, min(rows, len(ahead_s)))
-    counts = {math.ceil(fewest * 1.15**step) for step in range(math.ceil(math.log(most / fewest, 1.15)))}
+    ratio = 1.05 if settings.margin_rows else 1.15
+    counts = {math.ceil(fewest * ratio**step) for step in range(math.ceil(math.log(most / fewest, ratio)))}
     counts.add(most)
     if settings.margin_rows and scan.unsaved and not is_cold:  # Spare cores must not cost a link that is surely full.
-        likely_best = min(sorted(counts), key=lambda shares: tail_s(shares, 1, 1))
-        counts = {shares for shares in counts if shares <= likely_best}
+        likely_s = {shares: tail_s(shares, _LIKELY) for shares in counts}
+        least_s = min(likely_s.values())
+        enough = max(shares for shares in counts if likely_s[shares] <= _AS_SOON * least_s)
+        counts = {shares for shares in counts if shares <= enough}
     return min(sorted(counts), key=lambda shares: tail_s(shares) + shares * _WORTH_A_SHARE_S)

@@ -291,7 +291,7 @@ class SectorSum(Summing):
         if self._watched or self._late_flats:
             self._late = late = self._beam_lines(field)
             if self._retrieval and self._late_flats:
-                exact = Retrieval(self._decay, self._true_field, self._own, self._threads)
+                exact = Retrieval(self._decay, self._margin, self._true_field, self._own, self._threads)
                 late.factors[0] = corrections.under_retrieval(exact, self._retrieval, late.factors[0])
 
     def _cut(self) -> None:

@@ -18,7 +18,7 @@ from slicefarm.engine.steps.own import hardened, sorted_median
 from slicefarm.engine.steps.trial import NOT_DETERMINISTIC
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import GOOD
-from slicefarm.model.phase import decay_pixels
+from slicefarm.model.phase import decay_pixels, phase_margin
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.steps import BLOCK_ROWS, Step, failed, rows_for, widened
 
@@ -107,7 +107,9 @@ def _each_row(step: Callable[[int, np.ndarray], np.ndarray], threads: Threads, l
 
 def _retrieving(decay: float, field: FlatField, own: slice, threads: Threads) -> OnProjections:
     """The filter tells by the gains which rows are lit, so it is given counts again."""
-    retrieval = Retrieval(decay, FlatField.of_gain(field.gain), own, Threads(1, threads.instruction_set))
+    retrieval = Retrieval(
+        decay, phase_margin(decay), FlatField.of_gain(field.gain), own, Threads(1, threads.instruction_set)
+    )
     return OnProjections(lambda _, lines: line_integrals(retrieval.filtered(transmissions(lines) / field.gain)[0]))
 
 

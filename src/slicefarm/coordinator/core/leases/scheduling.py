@@ -252,14 +252,20 @@ class _Deal:
         return loads[: max(shares + len(first - members), len(first))], math.ceil(rows / shares)
 
     def _slower_s(self, loads: list[Load], rows: int) -> dict[Load, float]:
-        """What these rows would take each beyond the fastest one's time, with a margin so that noise moves none."""
+        """What these rows would take each beyond the fastest one's time, with a margin so that noise moves none.
+
+        A live scan with margins has a small team with equal shares, whose slowest worker sets its tail.
+        """
         times_s = {x: self._work.adding_s(x.worker.report.speed, rows, self._settings.angles) for x in loads}
-        usual_s = _CLEARLY_SLOWER * min(times_s.values())
+        is_picky = self._settings.margin_rows and self._scan.unsaved
+        usual_s = (1 if is_picky else _CLEARLY_SLOWER) * min(times_s.values())
         return {load: max(0, time_s - usual_s) for load, time_s in times_s.items()}
 
     def _task_sizes(self, height: int, usual: Costs) -> tuple[int, int, int]:
         """The unit in which rows are shared out, the group that is cheapest to add, and the most rows in a task."""
         if (settings := self._settings).margin_rows:
+            if self._scan.in_sectors and height > 2 * BUNDLE:  # Odd rows would be summed in small bundles.
+                height += -height % _GROUP_ROWS
             return height, height, height
         rows_s = {n: self._work.adding_s(usual.speed, n, settings.angles) / n for n in (_GROUP_ROWS, BUNDLE)}
         is_tall = height >= _UNITS_A_SHARE * _GROUP_ROWS  # Otherwise too much would be left to return at the end.

@@ -36,7 +36,8 @@ def scan(**changes):
 def test_a_recipe_that_no_fix_touches_keeps_its_bytes(changes, digest):
     settings, frames = scan(**changes)
     assert keeps_bytes(OLDER, settings)
-    assert xxhash.xxh3_64_hexdigest(slices_of(settings, frames).tobytes()) == digest
+    for each in [for_engine(OLDER, settings), *[settings] * (not settings.paganin)]:  # `fourier-10` has other margins.
+        assert xxhash.xxh3_64_hexdigest(slices_of(each, frames).tobytes()) == digest
 
 
 def test_it_vouches_for_no_ring_removal_no_jittering_repeats_and_no_older_engine():

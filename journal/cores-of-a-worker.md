@@ -98,3 +98,16 @@ The report costs the same for any number of rows, and was about 18 ms of these. 
 
 The sectors of brief volumes and of re-runs are never read early, so they now stay in the fork's heap, and leave it through shared memory. For 300 angles of 1,000 columns, in four turns, the main process took 1.8 to 2.2 ms a slice
 in place of 2.5 to 4.0. The fork took 23 to 28 ms in place of 25 to 29.
+
+## The layout of `up`
+
+These are two turns of an ordinary scan of 768 rows at the Kestrel scan's data rate, on 32 cores without AVX-512, with the data in memory. The host held back many cores in the runs in brackets.
+
+| Workers x cores; stores | Tails, s |
+|---|---|
+| **8 x 4; 16, the default** | (17.9), 3.3 |
+| 8 x 4; 8 | (7.2), 3.8 |
+| 4 x 8; 4 | 4.7, 4.1 |
+| 8 x 4; 4 | (13.7), (7.7) |
+
+Only with 16 stores did the sender's backlog not grow. So the default stays, though it rests on one quiet run.

@@ -280,6 +280,23 @@ def test_a_series_carries_on_after_its_lender_is_deleted(farm, bridges, dectris)
     farm.check(scan)
 
 
+def test_a_scan_keeps_its_corrections_through_a_restart(farm, bridges, dectris, tmp_path):
+    np.savetxt(tmp_path / "shifts", shifts := np.sin(np.arange(24)).reshape(12, 2))
+    (tmp_path / "lens").write_text("xcenter = 9\nycenter = 4\nfactor0 = 1.02")
+    flags = "--shifts", tmp_path / "shifts", "--distortion", tmp_path / "lens", "--beam-hardening", "1,0.1"
+    flags, lens = (farm, "dectris", dectris.address, "--center", CENTER, *flags), {"xcenter": 9, "ycenter": 4}
+    scan = new_scan(shifts_px=shifts.tolist(), distortion=lens | {"factors": [1.02]}, beam_hardening=(1, 0.1))
+    bridge = bridges.connect(*flags)
+    send(dectris, (stream := messages(scan))[:-3])
+    bridge.name(scan)
+    eventually(lambda: farm.status(scan)["saved_frames"] == 14)
+    bridge.stops(4)
+    bridge = bridges.connect(*flags, "--scans", 1)
+    send(dectris, stream[-3:])
+    bridge.exits(0)
+    farm.check(scan)
+
+
 def test_deliver_sends_a_scan_that_awaited_its_closing_flats(farm, bridges, dectris):
     flags = "--order", "darks,flats,projections,flats", "--center", CENTER
     bridge, scan = bridges.connect(farm, "dectris", dectris.address, *flags), new_scan()

@@ -57,6 +57,8 @@ def test_the_manual_s_step_is_installed_and_runs(installed, start_farm, tmp_path
     (info / "entry_points.txt").write_text("\n".join([f"[{group}]", *map(" = ".join, entries.items())]))
     for command in commands:
         succeeds(*command)
+    for values in ("4,8", "5,6"):  # A finer sweep shares the folder, although the step's time is never the same.
+        succeeds(*commands[0], "--out", "sweep.npy", "--sweep", "3", "--vary", f"steps.level.columns={values}")
     succeeds("export", "g01/rock", "rock.h5")
     with Client.from_file(farm.file) as client, h5py.File("rock.h5") as file:
         assert client.volume("g01/rock").tobytes() == np.load("scan.npy").tobytes()
@@ -184,3 +186,14 @@ def test_a_scan_with_corrections_has_previews_before_it_can_be_summed(installed,
     with Client.from_file(farm_of_one.file) as client:
         eventually(lambda: farm_of_one.ask("GET", f"{scan_path(scan.name)}/previews/9").ok)
         assert client.preview(scan.name, 9).image.any()
+
+
+def test_watch_sends_a_file_with_steps_once(installed, farm_of_one, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    (folder := tmp_path / "scans").mkdir()
+    write_dxchange(Held(), folder / "rock.h5")
+    succeeds("reconstruct", folder / "rock.h5", "--out", tmp_path / "alone.npy", "--step", "flip")
+    for _ in range(2):
+        succeeds("watch", folder, "--group", "g", "--once", "--step", "flip", "--cluster", farm_of_one.file)
+    with Client.from_file(farm_of_one.file) as client:
+        assert client.volume("g/rock").tobytes() == np.load(tmp_path / "alone.npy").tobytes()

@@ -25,6 +25,7 @@ from slicefarm.model.recipe import (
     pretty_json,
 )
 from slicefarm.model.report import Report
+from slicefarm.model.steps import Step
 from slicefarm.sources.companions import own_recipe, recipe_path, remove_metadata
 from slicefarm.sources.files import FileScan
 from slicefarm.sources.output import refusing_unwritable, require_room, sync_result, whole_file, write_volume
@@ -64,7 +65,8 @@ class Reconstruction:
             settings, search = self._here.with_center(sweep=sweep)
             sweep = sweep or plan_sweep(settings, row, around, width, step)
             folder = self.out.with_name(f"{self.out.stem}-row-{row}" + (f"-{sweep.setting}" if sweep.setting else ""))
-            pictures = Pictures(folder, printable(str(self.file.resolve())), sweep, msgspec.to_builtins(settings))
+            untimed = msgspec.structs.replace(settings, steps=[Step(it.name, it.values) for it in settings.own_steps])
+            pictures = Pictures(folder, printable(str(self.file.resolve())), sweep, msgspec.to_builtins(untimed))
             settings, count, flaws = sweep.applied_to(settings), len(sweep.numbers), list[Flaws]()
             band = settings.with_margins(settings.slices_of(row, row + 1))
             with self._here.by_bands(self.scan, band, count * settings.slice_bytes) as source:

@@ -23,6 +23,21 @@ A median of 3 columns leaves 0.043 in that scan, whose stripes are single column
 
 **Closing flats are not late.** Adding the beam's change after the steps would keep the tail short. But a step that doubles its data would then correct only half of that change. So the frames wait for all flats.
 
+## The tail
+
+A 64th of the Kestrel scan, on one worker of two cores behind 15.6 MB/s, by `benchmarks.tail --correct`. Each is one run, on cores that other work shared, so the long ones are too long.
+
+| Tail, s | None | Beam hardening | Shifts | A lens | Sorting |
+|---|---|---|---|---|---|
+| Plain | 0.65 | 0.97 | 0.87 | 0.93 | Not run |
+| Ordinary: rings, closing flats and a search | 1.7 | 6.6 | 18.5 | Not run | 11.9 |
+
+The aim for an ordinary scan was under 1 s more, and 4 s for sorting. **It is missed.** Closing flats put all the computing after the last frame, and with it all the returning, which takes the link 6 s.
+With shifts, the rings do so too, and slices are rounded to 1e-4. To try next:
+
+- A lens is linear and the same in all projections, so its closing flats could stay late, exactly.
+- Held sinograms are finished for a whole task at once. Going by bundles would let the first slices cross while the others are computed.
+
 ## A beamline's steps
 
 - **Processes, not threads.** Only a process can be ended when it hangs, or crash alone. Waits are counted in ticks, so a paused machine blames no step.

@@ -179,6 +179,15 @@ def test_a_half_acquisition_gets_its_centre_and_is_summed_before_its_last_third(
     farm.check(Searched(scan.name, scan.settings | {"skip_projections": [280, 281]}, scan.frames))
 
 
+def test_a_centred_turn_gets_its_centre_before_its_last_third(farm):
+    farm.open(scan := scan_of(5.3, 1.2, **ORDINARY))
+    last = [*(("projections", index) for index in range(200, 300)), *CLOSING]
+    farm.send(scan, [slot for slot in scan.slots if slot not in last])
+    assert eventually(lambda: farm.status(scan)["center"]) == pytest.approx(260.8, abs=0.2)
+    farm.send(scan, last)
+    farm.check(scan)
+
+
 def preview_from(farm, scan, projections, query=""):
     def fresh():
         reply = farm.ask("GET", f"{scan_path(scan.name)}/previews/2{query}")

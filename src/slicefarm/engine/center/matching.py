@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from slicefarm.engine.center.mirror import Match, Mirroring, Powers, powers_about
+from slicefarm.engine.center.mirror import Match, Mirroring, Powers, powers_about, twice_totalled
 from slicefarm.engine.center.rivals import FEW_VIEWS_MARGIN, MANY_VIEWS_MARGIN, contenders, is_near
 from slicefarm.engine.center.views import Opposites
 from slicefarm.engine.outliers import without_outliers
@@ -151,8 +151,9 @@ class Facing(NamedTuple):
         widest = max(1, len(self.lit) // 10)
         for choice, lines in self.views.items():
             blur = min(widest, least_blur(choice, lines.shape[-1]))
+            totals = twice_totalled(lit := lines[..., self.lit.start : self.lit.stop])
             while blur <= widest:
-                yield Mirroring(lines[..., self.lit.start : self.lit.stop], blur, self.lit.start)
+                yield Mirroring(lit, blur, self.lit.start, totals)
                 blur *= 2
 
 

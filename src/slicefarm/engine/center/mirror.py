@@ -41,8 +41,9 @@ class Mirroring:
     Details finer than `blur` columns are ignored.
     """
 
-    def __init__(self, lines: np.ndarray, blur: int, first: int = 0) -> None:
-        slopes = _in_levels(_slopes(lines, blur))
+    def __init__(self, lines: np.ndarray, blur: int, first: int = 0, totals: np.ndarray | None = None) -> None:
+        """The `totals` are the lines `twice_totalled`, if the caller has them."""
+        slopes = _in_levels(_slopes(lines, blur) if totals is None else _third_differences(totals, blur))
         self.blur, self._first, self._lost = blur, first, lines.shape[-1] - slopes.shape[-1]
         correlation, overlap, power = _correlations(slopes) if slopes.any() else np.zeros((3, 1))
         self._correlation: np.ndarray = correlation
@@ -133,13 +134,25 @@ def misfits_and_powers(lines: np.ndarray, blur: int, pairings: np.ndarray) -> tu
 
 
 def _in_levels(values: np.ndarray) -> np.ndarray:
-    return np.asarray(np.rint(values * (LEVELS / max(1, int(np.abs(values).max(initial=0))))), np.int64)
+    return np.asarray(
+        np.rint(values * (LEVELS / max(1, int(values.max(initial=0)), -int(values.min(initial=0))))), np.int64
+    )
 
 
 def _slopes(lines: np.ndarray, blur: int) -> np.ndarray:
     """Slopes ignore the level of the air. Blurring them costs the same number of columns at each end."""
-    values = np.rint(lines * FIXED_ONE).astype(np.int64)
-    return _blurred(values[..., blur:] - values[..., :-blur], blur)
+    return _third_differences(twice_totalled(lines), blur)
+
+
+def twice_totalled(lines: np.ndarray) -> np.ndarray:
+    """The slopes at any blur are differences of these."""
+    return _totals(_totals(np.rint(lines * FIXED_ONE).astype(np.int64)))
+
+
+def _third_differences(totals: np.ndarray, blur: int) -> np.ndarray:
+    for _ in range(3):
+        totals = totals[..., blur:] - totals[..., :-blur]
+    return totals
 
 
 def _blurred(values: np.ndarray, blur: int) -> np.ndarray:
@@ -152,7 +165,7 @@ def _blurred(values: np.ndarray, blur: int) -> np.ndarray:
 def _correlations(slopes: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     """For each sum of two columns' numbers: how alike the columns so paired are, their number, and their power."""
     products, first, end = _products(slopes)
-    power = _totals((slopes * slopes).sum(axis=(0, 1)))
+    power = _totals(np.einsum("spc,spc->c", slopes, slopes))
     paired = power[end] - power[first] + FAINTEST * power[-1]
     return -2 * products / paired, end - first, paired
 

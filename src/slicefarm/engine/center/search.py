@@ -1,7 +1,7 @@
 """Reads a few projections in blocks of rows over the detector's height, and matches their opposite views.
 
 A full turn whose halves may overlap only a little is searched again, from many more directions.
-A wide one is first searched in its first 225 degrees, so that a half acquisition can be summed while it runs.
+A wide one is first searched soon after its first half, so that its centre is known while it runs.
 Where a half turn stops short, the views have to be extrapolated. The centre of mass then decides, if it can.
 Answers that the turning part of the views contradicts are dropped. One that details do not bear out is doubted.
 """
@@ -44,7 +44,8 @@ from slicefarm.model.sectors import CENTRED_WITHIN, late_flats, searched_first
 FIRST_BLOCKS, MORE_BLOCKS, ENOUGH_ROWS = 16, (24, 18), 3
 """More blocks are read only if too few rows of the first show anything. A full turn reads its first ones twice."""
 FEW_BLOCKS, AGREEING = 5, 0.3
-"""So many of the first are enough, if each plainly shows the same centre, to within so many columns."""
+"""So many of the first are enough, if each plainly shows the same centre, to within so many columns.
+The outer two and the middle one are, if they agree three times as closely."""
 READERS = 3 * FEW_BLOCKS
 MOST_RESTARTS, EXACT_RESTARTS = 5, 3
 MOST_EXPOSURES: dict[FrameKind, int] = {"darks": 5, "flats": 10}
@@ -76,7 +77,7 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     ascending frames that need not be consecutive. Refuses a half acquisition whose halves show no overlap."""
     read_band = reading_unmoved(settings, _reading_exposures_once(read_band))
     count = searched_first(settings)
-    early, stands = _off_middle(settings, read_band, count) if count < settings.angles else (None, False)
+    early, stands = _early(settings, read_band, count) if count < settings.angles else (None, False)
     if early and stands:
         return early
     settings, read_band = settings.chosen, reading_chosen(settings, read_band)
@@ -133,8 +134,8 @@ def _reading_exposures_once(read_band: ReadBand) -> ReadBand:
     )
 
 
-def _off_middle(settings: ScanSettings, read_band: ReadBand, count: int) -> tuple[CenterSearch | None, bool]:
-    """If the first projections leave no doubt of an axis that is off the middle, and whether their review bears it out.
+def _early(settings: ScanSettings, read_band: ReadBand, count: int) -> tuple[CenterSearch | None, bool]:
+    """The centre, if the first projections leave no doubt of it, and whether their review bears it out.
 
     Later skips change nothing."""
     skips = tuple(number for number in settings.skip_projections if number < count)
@@ -149,10 +150,12 @@ def _off_middle(settings: ScanSettings, read_band: ReadBand, count: int) -> tupl
         if not (lopsided or rival is not None or is_stitched(settings, search.center)):
             break
     is_off = abs(search.center - (settings.columns - 1) / 2) > CENTRED_WITHIN * settings.columns
-    if search.doubt or rival is not None or not (is_off and search.by_row):
+    if search.doubt or rival is not None or not search.by_row:
+        return None, False
+    if not is_off and (lopsided or isinstance(settings, AsIn10)):
         return None, False
     if _reviewed(settings, read_band, search, False, count):
-        return search, False
+        return search if is_off else None, False
     check_axis(settings, search.center)
     return search, True
 
@@ -192,7 +195,7 @@ def _search(
     by_block, by_row = dict[int, dict[int, _Row]](), dict[int, tuple[Match | None, Match | None]]()
     as_in_10 = isinstance(settings, AsIn10)
     may_jump, shaded = not (settings.keep_bad_frames or as_in_10) and longest_run(settings), dict[int, FlatField]()
-    unblocked = None
+    unblocked, is_a_glance = None, settings.is_full_turn and most_directions == FEW_DIRECTIONS and not as_in_10
 
     def read(blocks: list[int]) -> dict[int, _Row]:
         """Only the reading is shared out. Threads that computed would mostly wait for the interpreter."""
@@ -225,9 +228,13 @@ def _search(
         return by_row[row]
 
     with ThreadPoolExecutor(READERS) as readers:
-        if len(first) == FIRST_BLOCKS and most_directions == FEW_DIRECTIONS and not weigh:
-            few = read(some_first := spread_over(first, FEW_BLOCKS))
-            first = some_first if _agree(settings, {row: matches_of(row, own) for row, own in few.items()}) else first
+        if len(first) == FIRST_BLOCKS and (most_directions == FEW_DIRECTIONS or not as_in_10) and not weigh:
+            few = spread_over(first, FEW_BLOCKS)
+            for some, within in [(few[::2], AGREEING / 3), (few, AGREEING)][as_in_10:]:
+                pairs = {row: matches_of(row, own) for row, own in read(some).items()}
+                if _agree(settings, pairs, within) or (is_a_glance and _are_stitched(settings, pairs.values())):
+                    first = some
+                    break
         for blocks in (first, more):
             if len(rows | by_mass) >= ENOUGH_ROWS:
                 break
@@ -413,10 +420,15 @@ def _shift(settings: ScanSettings, row: float) -> float:
     return (row - (settings.rows - 1) / 2) * sin / cos
 
 
-def _agree(settings: ScanSettings, rows: dict[int, tuple[Match | None, Match | None]]) -> bool:
+def _agree(settings: ScanSettings, rows: dict[int, tuple[Match | None, Match | None]], within: float) -> bool:
     matches = [(row, match) for row, both in rows.items() for match in both]
     centers = [one.center - _shift(settings, row) for row, one in matches if one and not one.rivals]
-    return len(centers) == len(matches) and max(centers) - min(centers) <= AGREEING
+    return len(centers) == len(matches) and max(centers) - min(centers) <= within
+
+
+def _are_stitched(settings: ScanSettings, rows: Iterable[tuple[Match | None, Match | None]]) -> bool:
+    """A half acquisition is searched again from many directions, so more blocks would be wasted on a few."""
+    return all(match and is_stitched(settings, match.center) for match, _ in rows)
 
 
 def _rows_of(settings: ScanSettings, block: int) -> range:

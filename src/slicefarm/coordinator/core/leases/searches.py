@@ -50,11 +50,11 @@ def ask_searchers(scan: Scan, fleet: Fleet) -> list[Worker]:
         return []
     notice_s = _NOTICE_S * (1 + bool(scan.searchers))  # The estimate wavers, and a new searcher fetches all again.
     is_near = scan.in_sectors and scan.saved_projections and scan.arrival.flowing and scan.arrival.left_s < notice_s
-    may_be_off_middle = searched_first(scan.settings) <= scan.saved_projections < scan.settings.angles
-    if not ((is_due := can_be_searched(scan)) or is_near or may_be_off_middle):
+    is_early = searched_first(scan.settings) <= scan.saved_projections < scan.settings.angles
+    if not ((is_due := can_be_searched(scan)) or is_near or is_early):
         scan.searchers.clear()
         return []
-    if scan.in_sectors and not (scan.searchers or may_be_off_middle) and _would_delay_frames(scan, fleet):
+    if scan.in_sectors and not (scan.searchers or is_early) and _would_delay_frames(scan, fleet):
         return []
     able = {w.report.boot: w for w in fleet.workers_in_use() if w.report.runs(scan.header.engine)}
     asked = {boot: at_s for boot, at_s in scan.searchers.items() if boot in able}

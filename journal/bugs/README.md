@@ -247,6 +247,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [direct-writes-to-large-sectors](engine/direct-writes-to-large-sectors.md): A disk with large sectors refused every large frame
 - [falling-beam-called-unmirrored](engine/falling-beam-called-unmirrored.md): A wide porous sample is `unmirrored` in a beam that falls
 - [falling-beam-hid-a-moving-sample](engine/falling-beam-hid-a-moving-sample.md): A falling beam silenced the warning about a sample that moved
+- [far-stripes-wrap-into-the-circle](engine/far-stripes-wrap-into-the-circle.md): Stripes far outside the circle drew rings in it
 - [firefox-reports-an-aborted-answer](engine/firefox-reports-an-aborted-answer.md): Firefox reported an error when an answer was cut off
 - [flats-before-a-plain-sample](engine/flats-before-a-plain-sample.md): A file whose flats led a wide, plain sample passed
 - [flats-of-another-exposure](engine/flats-of-another-exposure.md): Flats of another exposure were thought to give wrong values

@@ -11,6 +11,7 @@ from slicefarm.engine.ramp import passed
 from slicefarm.engine.sectors.bundle import in_core
 from slicefarm.engine.sectors.codec import KNOT_CELLS, Rings
 from slicefarm.engine.tables import shared
+from slicefarm.model.engines import AsIn10
 from slicefarm.model.processing import FilterName
 from slicefarm.model.scan import ScanSettings
 
@@ -22,8 +23,10 @@ _BEYOND_RIM = 1.1
 
 def rings_of(lines: np.ndarray, center: float, plan: Plan, settings: ScanSettings, arcs: bytes) -> Rings:
     """`lines` are (2, column), in p. Whatever this misses of them is coded in sectors, so it need not be exact."""
-    differences = np.diff(lines).astype("<f2").tobytes()
-    return Rings(center - 0.5, differences, _gains(plan, settings.filter, settings.sharp), arcs)
+    differences = np.diff(lines).astype("<f2")
+    if not isinstance(settings, AsIn10):  # Beyond the grid they would wrap round, and draw rings inside the circle.
+        differences[:, np.abs(np.arange(differences.shape[1]) + 0.5 - center) > plan.cells / 2] = 0
+    return Rings(center - 0.5, differences.tobytes(), _gains(plan, settings.filter, settings.sharp), arcs)
 
 
 @shared

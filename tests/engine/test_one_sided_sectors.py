@@ -9,14 +9,14 @@ from benchmarks.sectors import ORDINARY, PHASE, summed
 from slicefarm.engine import Threads
 from slicefarm.engine.sectors.sector_sum import SectorSum
 from tests.engine.bounds import late_error
-from tests.engine.test_sectors import GOLDEN, change, with_closing_flats_last
+from tests.engine.test_sectors import change, with_closing_flats_last
 
 COUNT = np.arange(300)
 TURNS = {
     "even": COUNT * 1.2,
     "with its end point": np.linspace(37, -323, 301),
     "rippled and too long": (1.004 * COUNT + 2 * np.sin(COUNT / 9)) * 1.2,
-    "golden": GOLDEN,
+    "two passes": np.r_[COUNT[::2], COUNT[1::2]] * 1.2,
 }
 
 

@@ -263,7 +263,7 @@ def test_a_row_that_closes_alone_has_the_same_bytes_and_does_not_wait_for_its_bu
 
 EXACT = {
     "no rounding": ({}, {"tolerance": 0, "skip_projections": (0, 7, 8, 199)}),
-    "golden angles": ({"angles_deg": GOLDEN}, {"remove_zingers": True, "tolerance": 2e-5}),
+    "golden angles": ({"angles_deg": GOLDEN}, {"remove_zingers": True}),
     "a half acquisition": ({"angles_deg": 2 * HALF, "off_middle": 200}, {"tolerance": 2e-5}),
     "a full turn beside a slit": ({"angles_deg": 2 * HALF}, {}),
 }
@@ -374,9 +374,9 @@ def test_the_recipe_alone_decides_what_is_summed_in_sectors():
     settings, turn = Phantom(rows=2).settings, Phantom(angles_deg=2 * HALF).settings
     golden, few = Phantom(angles_deg=np.arange(500) * 111.246), Phantom(angles_deg=HALF[::2])
     usual = [settings(), settings(center=None, **ORDINARY), turn(), turn(center=None), golden.settings(center=None)]
-    new = [turn(center=268, center_guess=260), turn(center=99), golden.settings(), settings(center_guess=200)]
+    new = [turn(center=268, center_guess=260), turn(center=99), settings(center_guess=200)]
     assert all(map(in_sectors, usual + new))
-    assert [in_sectors(for_engine("fourier-9", each)) for each in usual + new] == [True] * 5 + [False] * 4
+    assert [in_sectors(for_engine("fourier-9", each)) for each in usual + new] == [True] * 5 + [False] * 3
     others = [
         settings(tolerance=0),
         settings(bin=2),
@@ -387,7 +387,7 @@ def test_the_recipe_alone_decides_what_is_summed_in_sectors():
         settings(remove_rings=True, flats=0, flat_value=9),
         settings(flats=6, closing_flats=5),
     ]
-    assert not any(map(in_sectors, [*others, few.settings()]))
+    assert not any(map(in_sectors, [*others, golden.settings(), few.settings()]))
 
 
 @pytest.mark.parametrize(("turns", "off_middle"), [(1, 30), (2, 12), (2, -190)])
@@ -398,6 +398,14 @@ def test_a_centre_that_the_guess_cannot_reach_has_the_bytes_of_a_given_one(turns
     found = with_found_center(begun, phantom.center)
     assert in_sectors(begun) and not can_go_on(begun, found)
     assert summed(SectorSum, found, frames).close(0).chunks == summed(SectorSum, given, frames).close(0).chunks
+
+
+@pytest.mark.parametrize(
+    ("turns", "width"), [(1, {}), (2, {"slice_width": 512})], ids=["half a turn", "a narrow slice"]
+)
+def test_stripes_far_outside_the_circle_draw_no_rings_in_it(turns, width):
+    phantom = Phantom("air", angles_deg=np.arange(400 * turns) * 0.45, off_middle=-160, photons=20_000)
+    assert late_error(phantom, phantom.settings(**ORDINARY, **width), phantom.frames()).max() < 1 / 30
 
 
 def test_a_found_centre_keeps_its_guess_and_a_given_one_drops_it():

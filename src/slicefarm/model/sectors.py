@@ -54,7 +54,7 @@ def in_sectors(settings: ScanSettings) -> bool:
         return False
     if settings.chosen.angles < LEAST_ANGLES or (settings.ring_strength or 1) > 1:
         return False
-    if (guess := assumed_center(settings)) is None and passes(settings) > MOST_PASSES and isinstance(settings, AsIn10):
+    if (guess := assumed_center(settings)) is None and passes(settings) > MOST_PASSES:
         return False
     flats, closing = settings.chosen.flats, settings.chosen.closing_flats or 0
     if (flats - closing or flats) < LEAST_FLATS and (guess is not None or settings.remove_rings or 0 < closing < flats):
@@ -72,7 +72,7 @@ def is_off_middle(settings: ScanSettings, center: float | None) -> bool:
 
 
 def in_order(angles_deg: tuple[float, ...]) -> bool:
-    """Other angles, such as golden ones, finish no cell early, and so have only one sector."""
+    """Other angles, such as golden ones, finish no cell early. Sectors then only spare them the wait for a centre."""
     return _about_angles(angles_deg).passes <= MOST_PASSES
 
 

@@ -259,7 +259,7 @@ class Outlook:
         computing_s, unevenness, adding = self._computing(settings, sweep := scan.sweep)
         tasks, read, crowding = self._tasks(scan, computing_s)
         fetched_bytes, workers = frames_bytes * read, len(self._workers)
-        is_redone = self.bad_data and settings.center is None  # A centre far from the guess needs the exact pass.
+        is_redone = self.bad_data and settings.center is None  # A centre far from the guess means new sums.
         if self.bad_data and _has_two_passes_in_its_tail(scan):
             is_redone, computing_s = True, computing_s * (1 + adding)
         ready, final = (scan.ready_angles, scan.final_slices) if isinstance(scan, Scan) else (0, 0)

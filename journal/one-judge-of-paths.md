@@ -9,11 +9,12 @@ Each kind of request also had to find the sick store by itself, and forgot it af
 |---|---|
 | A path's rate, against the others' latest | Not built. Reads from memory, a disk and the archive differ a hundredfold, and so do slices of different priorities. A re-run's stores would look sick beside a live scan's |
 | Trial transfers of noise | Not built. They pass a slow disk, and a client may not make them |
-| The leader's verdict, sent to all | Only for readers, who may ask just once. A store that nobody uses cannot show that it has recovered |
+| The leader's verdict, sent to all | Only as an order of preference, for readers and workers, who may ask just once. Without it, 2 of 48 simulated tails were 5 and 6 s. A store that nobody uses cannot show that it has recovered |
 | **The same work ended in a third of the time elsewhere, and this path has completed nothing like it since** | Chosen. It compares like with like, and overload slows both |
 
-A strike frees the path's overdue transfers from the budget. A trial is real work that is hedged after 0.15 s, so it costs no more than that.
+A strike frees the path's overdue transfers from the budget. A trial is real work that is hedged after four times the usual time, or 0.15 s. At twice, an overloaded store that was only half as quick was named for 1 of 18 seeds.
 At first one trial cleared a path. One that lost a fifth of its packets then kept clearing itself, and health did not name it.
+With three trials, that still happened for 2 of 18 seeds. So a relapse within 2 s goes on with the count, and so does a path whose store was down for a moment.
 The due time is taken from the *other* peers, or a store that had a third of the samples would set its own.
 
 It replaced `client/stragglers.py`, the client's choice by faults, the readers' distrust, the fetcher's slowness and each hedger's avoidance. Greetings stay, since they find a broken path while there is no work.
@@ -29,6 +30,10 @@ These are from the cluster of [sick-nodes](sick-nodes.md), on four cores of a bu
 | Has one 30 times slower | | 2.6 | | 0.4 | 4 |
 | Loses a fifth of its packets | | 2.4 | | 1.5 | 12 |
 | Is cut off from the workers | | 0.9 | | 0.5 | 7 |
+| Is cut off from the stores | | 1.1, 0.9 | | 0.6, 0.3 | 3 |
+| Has a link 10 times slower | 2.5 | 1.2 | 2.4 | 1.4 | 5 (it never did) |
+| Loses large packets both ways | | 0.8 | | 0.4 | 1 |
+| Has a disk that hangs, or is 30 times slower | | 1.3, 2.2 | | 0.4, 0.7 | 3, 5 |
 
 ## The long tail beside a cut-off store
 

@@ -71,8 +71,8 @@ async def test_other_kinds_of_transfer_go_by_a_strike_and_small_ones_do_not_clea
 
 async def test_a_peer_that_was_down_comes_back_with_no_strikes():
     paths = Paths((down := set()).__contains__)
-    paths.strike("a", time.monotonic(), 1)
     down.add("a")
+    paths.strike("a", time.monotonic(), 1)
     assert paths.is_shunned("a")
     down.clear()
     assert not paths.comes_last("a")

@@ -42,6 +42,8 @@ class _Attempt:
     size_bytes: int
     began_s: float
     moved_s: float
+    is_trial: bool
+    """Its path had a strike when it began."""
     took_s: float = math.inf
 
     def note_upload(self) -> None:
@@ -88,8 +90,8 @@ class Hedger:
         """In the order of their turns, and the suspects last."""
         return sorted(self.rotation.order(peers), key=lambda peer: (self.paths.is_down(peer), self.suspects(peer)))
 
-    def delay_s(self, size_bytes: int, peer: str | None = None) -> float:
-        """When a request to that peer is due. One with a strike gets no benefit of the doubt."""
+    def delay_s(self, size_bytes: int, peer: str | None = None, is_trial: bool = False) -> float:
+        """When a request to that peer is due. A trial must tell a sick path from one that is only twice as slow."""
         is_struck = peer is not None and self.paths.strikes(peer)
         least_s = min(self._least_delay_s, _LEAST_DELAY_S) if is_struck else self._least_delay_s
         enough = 4 if self._first_guess_bytes_per_s else 1
@@ -97,9 +99,10 @@ class Hedger:
             if len(alike := self._by_size[size_bytes.bit_length() + doublings]) >= enough:
                 others_s = [each.took_s for each in alike if each.peer != peer]
                 times_s = sorted(others_s if len(others_s) >= enough else [each.took_s for each in alike])
-                return max(least_s, 2 * times_s[int(len(times_s) * self._usual_share)] * 2.0 ** max(0, -doublings))
+                usual_s = times_s[int(len(times_s) * (0.5 if is_trial else self._usual_share))]
+                return max(least_s, (4 if is_trial else 2) * usual_s * 2.0 ** max(0, -doublings))
         rate = self._first_guess_bytes_per_s or (_FIRST_GUESS_BYTES_PER_S if is_struck else None)
-        return 2 * least_s + size_bytes / rate if rate else math.inf
+        return least_s + min(least_s, _LEAST_DELAY_S) + size_bytes / rate if rate else math.inf
 
     async def ask(
         self,
@@ -135,7 +138,8 @@ class Hedger:
                         untried, refused = [peer for peer in refused if machine_of(peer) not in answered], []
                 while (peer := self._next(untried, awaited, missing, machine_of)) is not None:
                     untried.remove(peer)
-                    awaited.append(begun := _Attempt(peer, machine_of(peer), size_bytes, now := time.monotonic(), now))
+                    now_s, is_trial = time.monotonic(), self.paths.strikes(peer) > 0
+                    awaited.append(begun := _Attempt(peer, machine_of(peer), size_bytes, now_s, now_s, is_trial))
                     (context := copy_context()).run(ON_UPLOAD.set, begun.note_upload)
                     running[task := asyncio.create_task(attempt(peer), context=context)] = begun
                     task.add_done_callback(lambda _: bell.ring())
@@ -192,7 +196,7 @@ class Hedger:
             later = (it for it in self._latest.values() if it.peer != attempt.peer and it.began_s > attempt.began_s)
             if not any(it.size_bytes * took_s > _MUCH_QUICKER * attempt.size_bytes * it.took_s for it in later):
                 waited_s = now_s - attempt.moved_s
-        return waited_s / self.delay_s(attempt.size_bytes, attempt.peer)
+        return waited_s / self.delay_s(attempt.size_bytes, attempt.peer, attempt.is_trial)
 
     def _may_add(self, lateness: Sequence[tuple[_Attempt, float]], next_peer: str, machine: str, missing: int) -> bool:
         """Takes from the budget, if the further attempt is a hedge."""
@@ -227,7 +231,7 @@ class Hedger:
 
     def _learn(self, answered: _Attempt) -> None:
         peer, size_bytes = answered.peer, answered.size_bytes
-        if self.paths.strikes(peer) and answered.took_s < self.delay_s(size_bytes, peer):
+        if self.paths.strikes(peer) and answered.took_s < self.delay_s(size_bytes, peer, is_trial=True):
             self.paths.ended_in_time(peer, size_bytes)
         self._latest[peer] = answered
         self.rotation.learn(peer, size_bytes, answered.took_s)

@@ -15,9 +15,9 @@ from typing import NamedTuple
 _RESTS_S = 1.0, 2.0, 4.0
 """After the first strike, the second, and each further one."""
 _SHUNNED_FROM, _NAMED_FROM = 2, 3
-_PROOFS = 3
-"""A path that loses packets often passes one."""
-_NAMED_FOR_S, _FORGOTTEN_S = 7.0, 30.0
+_PROOFS, _RELAPSE_S = 3, 2.0
+"""A path that loses packets passes some transfers. If it fails again so soon after its rest, the count goes on."""
+_NAMED_FOR_S, _FORGOTTEN_S = 7.0, 10.0
 """Since its last strike. An idle path cannot show that it has recovered."""
 
 
@@ -28,29 +28,29 @@ class _Strikes(NamedTuple):
     in_time: int = 0
     """Transfers since then."""
 
+    @property
+    def rested_s(self) -> float:
+        """Negative during its rest."""
+        return time.monotonic() - self.last_s - _RESTS_S[min(self.number, len(_RESTS_S)) - 1]
+
 
 class Paths:
     def __init__(
         self, is_down: Callable[[str], bool] = lambda _: False, crowding: Callable[[str], float] = lambda _: 1
     ) -> None:
-        """A peer that `is_down` needs no judging, and comes back with no strikes."""
+        """A peer that `is_down` needs no judging, and earns no strikes meanwhile."""
         self.is_down, self.crowding, self.under_way = is_down, crowding, Counter[str]()
         self._strikes: dict[str, _Strikes] = {}
 
     def strikes(self, peer: str) -> int:
-        if not (strikes := self._strikes.get(peer)):
+        if not (strikes := self._strikes.get(peer)) or strikes.in_time >= _PROOFS:
             return 0
-        if self.is_down(peer) or time.monotonic() > strikes.last_s + _FORGOTTEN_S:
-            del self._strikes[peer]
-            return 0
-        return strikes.number
+        return strikes.number if time.monotonic() < strikes.last_s + _FORGOTTEN_S else 0
 
     def comes_last(self, peer: str) -> bool:
         """For a transfer that can go elsewhere if it is late."""
-        if not (number := self.strikes(peer)):
-            return self.is_down(peer)
-        rested_s = time.monotonic() - self._strikes[peer].last_s
-        return self.under_way[peer] > 0 or rested_s < _RESTS_S[min(number, len(_RESTS_S)) - 1]
+        is_waiting = self.strikes(peer) > 0 and (self.under_way[peer] > 0 or self._strikes[peer].rested_s < 0)
+        return is_waiting or self.is_down(peer)
 
     def is_shunned(self, peer: str) -> bool:
         """For work that cannot."""
@@ -60,17 +60,16 @@ class Paths:
     def lagging(self) -> frozenset[str]:
         """Those that health should name."""
         lately = [peer for peer, it in self._strikes.items() if time.monotonic() < it.last_s + _NAMED_FOR_S]
-        return frozenset(peer for peer in lately if self.strikes(peer) >= _NAMED_FROM)
+        return frozenset(peer for peer in lately if self.strikes(peer) >= _NAMED_FROM and not self.is_down(peer))
 
     def strike(self, peer: str, began_s: float, size_bytes: int) -> None:
         """Transfers that were late together count as one."""
-        number = self.strikes(peer)
-        if began_s > self._strikes.get(peer, _Strikes()).last_s:
+        number, earlier = self.strikes(peer), self._strikes.get(peer, _Strikes())
+        if began_s > earlier.last_s and not self.is_down(peer):
+            number = earlier.number if earlier.rested_s < _RELAPSE_S else number
             self._strikes[peer] = _Strikes(number + 1, time.monotonic(), size_bytes)
 
     def ended_in_time(self, peer: str, size_bytes: int) -> None:
         """A small transfer proves nothing about a path that failed a large one."""
         if (strikes := self._strikes.get(peer)) and 2 * size_bytes >= strikes.size_bytes:
             self._strikes[peer] = strikes._replace(in_time=strikes.in_time + 1)
-            if strikes.in_time + 1 >= _PROOFS:
-                del self._strikes[peer]

@@ -4,7 +4,7 @@ import contextlib
 import math
 import statistics
 import zlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass, field
 from functools import partial
@@ -43,6 +43,7 @@ _BUSY_REPORTS_PER_S, _IDLE_REPORTS_PER_S = 400, 100
 _LONGEST_HOLD_S, _LONGEST_IDLE_HOLD_S = 1.0, 1.2
 """In a crowd, reports are held for longer, but well inside a lease. News ends a hold at once."""
 _CROWDING_S, _FEW_BYTES, _LEAST_CROWDING = 0.8, 4e6, 1.1
+_LAGGING_CROWDING = 10.0
 _PAUSES_FADE_S = 15.0
 _GATHERING_S = 1.5
 """A live scan's newest frames wait about so long to be heard of, and to fill a chunk."""
@@ -215,8 +216,8 @@ class Fleet:
         self.stores_down: list[str] = []
         self._unable: list[str] = []
         """The stores that say that they take no writes."""
-        self.lagging = set[str]()
-        """The stores at which other stores' transfers keep being outrun. Readers get the other copy."""
+        self.lagging: dict[str, str] = {}
+        """The stores at which other stores' transfers keep being outrun, each with one of those. Readers avoid them."""
         self.crowding: dict[str, float] = {}
         """As in `WorkerOrders`."""
         self.hold_s = self._idle_hold_s = HEARTBEAT_S
@@ -306,7 +307,7 @@ class Fleet:
         self.usual_pause_s = statistics.median_low([worker.paused_s for worker in self.healthy_workers()] or [0])
         self.stores_down = [name for name, store in self.stores.items() if self.now_s - store.heard_s > STORE_DOWN_S]
         self._unable = [name for name, store in self.stores.items() if store.report and not store.report.takes_writes]
-        self.lagging = {name for store in self.tier_in_use() if store.report for name in store.report.lagging}
+        self._judge_lagging()
         self._judge_crowding(elapsed_s)
         busy = sum([1 if worker.leases else 1 / 8 for worker in self.workers.values()])  # Each tick looks at them all.
         self.hold_s = min(_LONGEST_HOLD_S, max(HEARTBEAT_S, busy / _BUSY_REPORTS_PER_S))
@@ -320,6 +321,12 @@ class Fleet:
             store.lost = True
         return bool(newly_lost)
 
+    def _judge_lagging(self) -> None:
+        """To a store with a bad port, sound ones may seem to lag too. But more stores find that of it."""
+        found = [(it.name, name) for store in self.tier_in_use() if (it := store.report) for name in it.lagging]
+        counts = Counter(name for _, name in found)
+        self.lagging = {name: finder for finder, name in found if counts[finder] <= counts[name]}
+
     def _judge_crowding(self, elapsed_s: float) -> None:
         """Writers take turns at the stores, so whatever makes one slow also makes requests pile up at it."""
         for store in (tier := self.tier_in_use()):
@@ -331,6 +338,11 @@ class Fleet:
         )
         ratios = ((s.node.name, (s.under_way_bytes + _FEW_BYTES) / (usual_bytes + _FEW_BYTES)) for s in tier)
         self.crowding = {name: ratio for name, ratio in ratios if ratio > _LEAST_CROWDING}
+
+    @property
+    def crowding_for_workers(self) -> dict[str, float]:
+        """A worker's first return may be all that it has to send, so it cannot wait to find a sick store by itself."""
+        return self.crowding | dict.fromkeys(self.lagging, _LAGGING_CROWDING) if self.lagging else self.crowding
 
     def hold_of(self, worker: Worker) -> float:
         """Workers of a crowd differ, or those that were woken together would keep reporting together."""

@@ -1,7 +1,7 @@
 """The one judgement of the cluster, which the page, the commands and the metrics all show."""
 
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Set
+from collections.abc import Callable, Collection, Iterable
 from itertools import islice
 
 from msgspec.structs import replace
@@ -62,6 +62,7 @@ def judge(farm: Farm, leader: str) -> Health:
         farm.config, unreached := unproven.union(*(cut := cut_stores | cut_workers).values())
     )
 
+    lagging = {name: report.name for report in at_work for name in report.lagging} | fleet.lagging
     found: dict[str, Collection[str]] = {
         "data_lost": farm.losses.lost,
         "data_unreachable": farm.losses.unreachable,
@@ -70,7 +71,7 @@ def judge(farm: Farm, leader: str) -> Health:
         "scan_stuck": farm.headway.stuck,
         "store_trouble": [f"{name}: {why.rstrip('.')}." for name, why in troubled.items()],
         "out_of_reach": [f"{peer} by {node}" for node, lacked in cut.items() for peer in sorted(lacked)],
-        "store_lags": _lagging(up.keys(), [*up.values(), *at_work]),
+        "store_lags": [f"{name} for {finder}" for name, finder in sorted(lagging.items()) if name in up],
         "moved_store_runs": [
             f"{node.name} at {node.url}" for node, at_s in fleet.old_selves.items() if fleet.now_s - at_s < STORE_LOST_S
         ],
@@ -147,12 +148,6 @@ def _places_stores_otherwise(report: StoreReport, fleet: Fleet) -> bool:
 def _out_of_reach(needed: set[str], reports: Iterable[StoreReport | WorkerReport]) -> dict[str, set[str]]:
     """By the node's name, those that it cannot call or does not know."""
     return {it.name: needed - it.reaches for it in reports if it.reaches is not None and not needed <= it.reaches}
-
-
-def _lagging(stores: Set[str], reports: list[StoreReport | WorkerReport]) -> list[str]:
-    """Each with one of the nodes that find it so."""
-    finders = {store: report.name for report in reversed(reports) for store in report.lagging if store in stores}
-    return [f"{store} for {finder}" for store, finder in sorted(finders.items())]
 
 
 def _health(alarms: list[Alarm], roles: list[RoleHealth]) -> Health:

@@ -49,7 +49,7 @@ def orders_for(
     for scan in _in_order(tasks_of):
         with containing(scan):  # A worker drops the tasks of a scan that has no news.
             news.append(_news(worker, scan, tasks_of[scan], begun, fleet))
-    tasks, crowding = list(worker.leases), fleet.crowding if tasks_of else {}
+    tasks, crowding = list(worker.leases), fleet.crowding_for_workers if tasks_of else {}
     return WorkerOrders(term, tasks, news, fleet.stores_to_avoid, fleet.hold_of(worker), fleet.link_probe, crowding)
 
 

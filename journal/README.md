@@ -17,6 +17,7 @@ describe it as it is.
 - [data-path](data-path.md): Where the CPU went at 839 MB/s.
 - [bulk-path](bulk-path.md): The roofline from sender to worker, and what each step towards it gained.
 - [cpu-of-a-scan](cpu-of-a-scan.md): Where a Kestrel scan's CPU goes with layers and TLS, and what was taken off.
+- [cpu-of-the-stores](cpu-of-the-stores.md): The roofline of the stores, and why their CPU did not halve.
 - [store-overload](store-overload.md): How a busy store puts earlier scans first.
 - [one-process](one-process.md): Threads in place of a store's helper processes, and what that cost.
 - [store-gate](store-gate.md): Giving turns before bodies cross, and never resending what only waits.

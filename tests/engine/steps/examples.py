@@ -1,6 +1,5 @@
 """Steps for tests. `install` makes them entry points."""
 
-import ctypes
 import os
 import time
 from pathlib import Path
@@ -73,7 +72,7 @@ def _faulty(stage):
         if how == "hangs":
             time.sleep(3600)
         if how == "crashes":
-            ctypes.string_at(0)
+            os.abort()
         if how == "exits":
             os._exit(3)
         drawn = data + int.from_bytes(os.urandom(2)) / 1e4

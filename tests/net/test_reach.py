@@ -23,7 +23,7 @@ def test_short_lists_and_those_for_an_earlier_release_are_always_told():
 
 def test_the_leader_keeps_the_lists_that_a_report_leaves_out():
     farm, lists = Stage().farm, {"reaches": MANY, "answering": MANY - {"s1"}}
-    for fields in lists, {}:
+    for fields in lists, {"is_abridged": True}:
         worker = farm.worker_reported(worker_report("w0", **fields))
         farm.store_reported(StoreReport(name="s0", boot="1", free_bytes=1, **fields))
     for report in worker.report, farm.fleet.stores["s0"].report:

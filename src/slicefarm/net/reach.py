@@ -27,4 +27,4 @@ class Abridger:
         told, self._told = self._told, (term, report.reaches, report.answering)
         is_long = len(report.reaches or ()) > _MANY and version >= BRIEF_REPORTS
         self._left_out = (self._left_out + 1) % _TOLD_EVERY if is_long and told == self._told else 0
-        return replace(report, reaches=None, answering=None) if self._left_out else report
+        return replace(report, reaches=None, answering=None, is_abridged=True) if self._left_out else report

@@ -180,8 +180,7 @@ class Store:
 
 
 def _with_lists_of(before: _Report, report: _Report) -> _Report:
-    """It may leave out whom it reaches, if that is as before."""
-    return replace(report, reaches=before.reaches, answering=before.answering) if report.reaches is None else report
+    return replace(report, reaches=before.reaches, answering=before.answering) if report.is_abridged else report
 
 
 class _Stores(dict[str, Store]):

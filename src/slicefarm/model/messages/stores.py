@@ -83,7 +83,9 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     reaches: frozenset[str] | None = None
     """The stores and coordinators of its configuration, but for those that it cannot call."""
     answering: frozenset[str] | None = None
-    """Those of them that have answered it since either last started or failed. Both are None if they are as before."""
+    """Those of them that have answered it since either last started or failed."""
+    is_abridged: bool = False
+    """Those two are left out, since they are as before."""
     lagging: frozenset[str] = frozenset()
     """The stores at which its transfers keep being outrun."""
     members: str = ""

@@ -96,10 +96,11 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     fails_own_test: bool = False
     reaches: frozenset[str] | None = None
     answering: frozenset[str] | None = None
+    is_abridged: bool = False
     lagging: frozenset[str] = frozenset()
     members: str = ""
     cpus: tuple[str, int] | None = None
-    """These five are as in `StoreReport`."""
+    """These six are as in `StoreReport`."""
     rack: str | None = None
 
     def runs(self, engine: str) -> bool:

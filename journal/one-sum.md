@@ -33,6 +33,7 @@ Eight to eleven such clusters shared 32 cores. *Before* already rounds by the no
 The runs that hung were of a commit in which a job that replaced another shared its staged frames. That has since been fixed.
 
 On all 2,048 rows the search's CPU fell from 0.22 s to 0.12 for half a turn, from 0.65 to 0.24 for a full one, and from 4.3 to 1.8 for a half acquisition.
+`benchmarks.guesses search` lost one doubt and changed nothing else, but its scans have one block each. So 283 of them were repeated to 128 rows, with fresh noise in each block. One right centre gained a doubt.
 
 **An ordinary half acquisition still misses its 7 s.** With 1,500 directions for 3,696 columns, the late lines leave streaks in three quarters of the spectrum.
 Those are 3.6 MB of a slice's 12.5, and are known only after the closing flats. Its other sectors cannot set out before its centre is found.

@@ -18,7 +18,7 @@ SANITIZERS = "-fsanitize=address,undefined,float-cast-overflow"
 MOSTLY_NUMPY = (
     *("test_advice.py", "test_beam_change.py", "test_center.py", "test_check.py", "test_footprint.py"),
     *("test_limits.py", "test_mixups.py", "test_partial_turns.py", "test_periodic.py", "test_resampling.py"),
-    *("test_rings.py", "test_tilt_sweep.py"),
+    *("test_rings.py", "test_tilt_sweep.py", "steps/test_pairs.py"),
 )
 """Slow under the sanitizers, so they run there only with SLICEFARM_LONG=1."""
 SELECTION = "not (algotom or footprint_covers or test_half_acquisition and (centre_is_found or find_the_centre))"
@@ -37,7 +37,7 @@ def gcc(*arguments):
 
 
 def ignoring(*names):
-    return [f"--ignore={HERE.with_name(name)}" for name in (HERE.name, LOADS_CPP, *names)]
+    return [f"--ignore={HERE.parent / name}" for name in (HERE.name, LOADS_CPP, *names)]
 
 
 def run_sanitized(tmp_path, *tests):
@@ -78,4 +78,5 @@ def test_the_native_code_is_clean_under_the_sanitizers(tmp_path):
 @pytest.mark.skipif(not os.environ.get("SLICEFARM_LONG"), reason="A long run. Set SLICEFARM_LONG=1 for it")
 @pytest.mark.timeout(3600)
 def test_it_is_clean_in_the_slow_tests_too(tmp_path):
-    run_sanitized(tmp_path, "-k", " or ".join([f"not ({SELECTION})", *MOSTLY_NUMPY]), *ignoring(), HERE.parent)
+    names = (Path(name).name for name in MOSTLY_NUMPY)
+    run_sanitized(tmp_path, "-k", " or ".join([f"not ({SELECTION})", *names]), *ignoring(), HERE.parent)

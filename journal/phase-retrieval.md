@@ -79,3 +79,35 @@ These are ms of CPU for one worker's 27 rows, with AVX2 on a busy machine. With 
 
 The filter itself is 260 ms of that. The cap on updates makes adding take 19 s in any case, so only the last three columns reach the tail. Besides that, 100 kB a row are returned at the end,
 with or without the filter, which is 2.2 s of that link. The rest must come from the tasks' heights and their margins on the link.
+
+## Where a large scan's tail goes
+
+At full size, with L = 3.3, the tail was 11.8 s. The median worker had its frames after 1.4 s, and had added them only after 5.0. We took that for sums that had fallen behind, and meant to make the filter cheaper.
+It is mostly the work on the closing flats and the stripes, which is done for every line of the band, mainly on one core. These are ms of CPU for each of 32 rows, with 20 rows of margin, on a busy machine.
+
+| | During the scan | Of that, the filter | Closing flats and stripes | Closing |
+|---|---|---|---|---|
+| Without the filter | 148 | | 13 | 47 |
+| With it | 238 | 72 | 29 | 51 |
+| With it, where 18 rows wobble | 229 | | 52 | 153 |
+
+The scan's 30 s have room for the first column several times over, so the filter was left as it is. The last row is the phantom pressed into 64 rows. Two bands of the full-size one did not wobble, so **scaled runs overstate this tail**.
+
+The link carried about 0.9 GB/s at full size, which is 27 GB during the scan, or 1.53 times the frames. That sets the height of a task, and the height sets the tail.
+
+| Change | What it gains by itself |
+|---|---|
+| Margins of 17 rows in place of 20 | Tasks of 64 rows in place of 75, for the same bytes. The error goes from 0.11% to 0.24% |
+| One tall run of rows for each core, in its fork | For 64 rows on two cores, the frames were added after 1.7 s in place of 2.3, and the first look took 2.1 s in place of 2.8. The tail stayed at 6.3 s, since those rows wobble, and it costs a tenth more CPU. These are single runs on a busy machine |
+| The team is the quickest workers, and as many as the link can feed | With speeds that differ fourfold, the slowest member is the median worker. The plan took closing at its worst, and chose 56 to 96 rows by the workers' speed. It now chooses 64 at any |
+
+Narrower margins lose quickly. For L = 3.3, 15 rows give 0.41%, 12 give 0.89% and 10 give 1.5%. For L = 9.9, 50 rows give 0.47%.
+
+Half of the workers still idle, so closing takes twice as long as in an ordinary scan, and **the target of 2.5 s is not expected at full size**. No run was made there. These would use all workers, and were only costed:
+
+| Design | Link, over the frames | Why it was not built |
+|---|---|---|
+| Neighbours pass on their packed margin rows | 1 | Workers have no port, and may have no network between them. Through the stores it saves nothing |
+| Two edge lines stand for 16 rows, and pass through the stores | 1.25 | Each frame waits for another worker, tasks must keep to blocks of 16, and stripes and closing flats need the margins' own rows |
+| Stores shrink the far rows fourfold along the row | About 1.55 | It gains nothing over tall tasks, and stores would filter |
+| Far rows come from every fourth projection | About 1.55 | Their noise changes a slice by about 3% |

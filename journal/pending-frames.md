@@ -35,3 +35,8 @@ A slice is still published only after the slowest record. In the simulator, wher
 - A series gains nothing.
 
 `tests/system/test_pending_frames.py` has rivals in pixels, angle and acquisition under faults, and takes out each of the three guards in turn.
+
+## What it broke
+
+A job's weight for the report was sent ahead whether its frames were pending or not, and the leader keeps the first. So the move in a report could come from frames that lost, though slices and centre were right.
+That message and pending frames were written at the same time. One model found it by reading, and another from outside. The test that compared reports had a single rival frame, and missed it. Another now requires that no check at all is told meanwhile.

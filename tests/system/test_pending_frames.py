@@ -13,6 +13,7 @@ from checker.sim.kernel import kernel
 from checker.sim.network import Fault, network
 from checker.sim.system import replace as take_out
 from slicefarm import engine
+from slicefarm.coordinator.core.publishing import Publishing
 from slicefarm.coordinator.core.scan_records import ScanRecords
 from slicefarm.model.acquisitions import prefix_of
 from slicefarm.model.measured import ANGLES_HEADER
@@ -47,11 +48,11 @@ class Contest:
                 await self.client.put_frame(name, kind, index, pixels, self.angle(index) if kind[0] == "p" else None)
         await asyncio.sleep(0.5)
 
-    async def put_last(self, store, pixels=None, angle_deg=None, acquisition=OWN):
+    async def put_last(self, store, pixels=None, angle_deg=None, acquisition=OWN, index=None):
         """Returns the status."""
         pixels = self.frames["projections"][-1] if pixels is None else pixels
         node, angle_deg = self.cluster.addressed[store], angle_deg or self.angle(self.last)
-        url = f"http://{node.host}:{node.port}{prefix_of(acquisition)}/v1/scans/{NAME}/projections/{self.last}"
+        url = f"http://{node.host}:{node.port}{prefix_of(acquisition)}/v1/scans/{NAME}/projections/{index or self.last}"
         headers = {"Authorization": f"Bearer {self.cluster.access.token}"}
         headers |= {ANGLES_HEADER: str(angle_deg)} if angle_deg else {}
         async with aiohttp.ClientSession() as session, session.put(url, data=pixels.tobytes(), headers=headers) as it:
@@ -167,3 +168,23 @@ async def test_each_guard_is_needed(guard, harm):
         take_out(ScanRecords, has_frames=lambda *_: True)
     with pytest.raises(AssertionError, match=harm):
         await contested("pixels", "", **{"center": None} if guard == "name" else {})
+
+
+@simulated()
+async def test_no_check_or_heft_reaches_the_leader_while_frames_are_pending():
+    told = []
+    take_out(Publishing, row_checked=lambda _, scan_id, check: told.append(check))
+    cluster = await started(Layout(workers=2))
+    async with cluster.client() as client:
+        (contest := Contest(cluster, client)).last = 8
+        await contest.send_the_others()
+        await asyncio.sleep(0.7)
+        told.clear()
+        contest.hold_up_records()
+        rest = list(enumerate(contest.frames["projections"]))[contest.last :]
+        putting = [asyncio.create_task(contest.put_last("store-0", pixels, index=index)) for index, pixels in rest]
+        await asyncio.sleep(1.5)
+        assert await contest.returned_bytes()
+        assert not told
+        for task in putting:
+            task.cancel()

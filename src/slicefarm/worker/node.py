@@ -402,8 +402,8 @@ class _Worker:
             await asyncio.sleep(self._checker.rest_s)
             with self._complaints.noting("Cannot send early checks", Exception):  # The last ones go with the slices.
                 jobs = [job for job in self._conveyor.jobs.values() if job.scan.is_sure]
-                checks = await self._checker.early_answers(jobs, time.monotonic())
-                checks += self._checker.early_hefts(self._conveyor.jobs.values())
+                checks = [*self._checker.early_hefts(jobs)]  # Before any wait, in which pending frames could come.
+                checks += await self._checker.early_answers(jobs, time.monotonic())
                 while checks:
                     await self._leader.call("/checks", take_call(checks), type(None))
 

@@ -2,7 +2,9 @@
 
 import msgspec
 import pytest
+import typer
 
+from slicefarm import cli
 from slicefarm.cli.settings import in_file, in_turn
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import CenterSearch, Origin, Recipe, Rerun, Sweep
@@ -75,3 +77,12 @@ def test_later_sources_override_earlier_ones_and_add_nothing():
         "center": 5,
     }
     assert in_turn({}, {}, {"turn": 1}) == {"turn": 1}
+
+
+def test_no_setting_s_flag_hides_one_of_a_command():
+    commands = [typer.main.get_command(cli.app)]
+    for command in commands:
+        commands += getattr(command, "commands", {}).values()
+        flags = [flag for one in command.params for flag in (*one.opts, *one.secondary_opts)]
+        assert len(flags) == len(set(flags)), command.name
+    assert len(commands) > 20

@@ -3,7 +3,7 @@
 import functools
 import inspect
 import re
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -48,8 +48,11 @@ def takes(**sources: Command) -> Callable[[Command], Command]:
     return decorate
 
 
-def recipe_flags(without: Collection[str] = (), lists: bool = False) -> Command:
-    """A source for `takes`, which gives the settings that were given, by name. With `lists`, see `take_list`."""
+def recipe_flags(without: Collection[str] = (), lists: bool = False, renamed: Mapping[str, str] = {}) -> Command:
+    """A source for `takes`, which gives the settings that were given, by name. With `lists`, see `take_list`.
+
+    `renamed` has other flags for the settings whose usual ones the command needs for itself.
+    """
 
     def read(
         context: typer.Context,
@@ -72,7 +75,7 @@ def recipe_flags(without: Collection[str] = (), lists: bool = False) -> Command:
 
     *own, _ = inspect.signature(read).parameters.values()
     own = [one for one in own if lists or one.name != "vary"]
-    return _signed(read, own + [_parameter(name, lists) for name in SETTINGS if name not in without])
+    return _signed(read, own + [_parameter(name, lists, renamed.get(name)) for name in SETTINGS if name not in without])
 
 
 def metadata_flag(
@@ -122,9 +125,9 @@ def _signed(function: Command, parameters: list[inspect.Parameter]) -> Command:
     return function
 
 
-def _parameter(name: str, lists: bool) -> inspect.Parameter:
+def _parameter(name: str, lists: bool, own_flag: str | None) -> inspect.Parameter:
     kind, about = SETTINGS[name]
-    flag, text, metavar = flag_of(name), about.help, about.metavar
+    flag, text, metavar = own_flag or flag_of(name), about.help, about.metavar
     if kind is bool:
         flag = f"{flag}/{about.off}"
     elif kind == Numbers:

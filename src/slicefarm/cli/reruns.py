@@ -113,7 +113,7 @@ async def _even_angles(client: "AsyncClient", scan: str, ends: tuple[float, floa
     return even_angles(original.angles_deg, original.lost_frames, *ends)
 
 
-@takes(recipe=recipe_flags(lists=True))
+@takes(recipe=recipe_flags(lists=True, renamed={"steps": "--with-step"}))
 @connected
 async def sweep(
     client: "AsyncClient",

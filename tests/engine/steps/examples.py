@@ -69,6 +69,8 @@ def _faulty(stage):
             return data
         if how == "raises":
             raise ValueError("no mask for this detector")
+        if how == "garbles":
+            raise OSError(os.fsdecode(b"caf\xe9") + "!" * 100_000)
         if how == "hangs":
             time.sleep(3600)
         if how == "crashes":

@@ -79,6 +79,7 @@ def test_transmissions_are_exact_to_single_precision_and_clamped():
 
 FAULTS = {
     "raises": "raised ValueError: no mask for this detector",
+    "garbles": r"raised OSError: caf\?!{1,999}$",
     "crashes": "crashed: Aborted",
     "exits": "ended its process with the status 3",
     "nan": "returned NaN",

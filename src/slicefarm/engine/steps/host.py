@@ -18,6 +18,7 @@ from typing import Any
 import numpy as np
 
 GROUP = "slicefarm.steps"
+_MOST_CHARACTERS = 1000
 _STAGES, _MOST_MARGIN_ROWS = ("projection", "sinogram", "slice"), 256
 
 
@@ -46,7 +47,7 @@ def loaded(name: str, values: dict[str, Any]) -> Any:
 
 
 def about(step: Any) -> tuple[str, str, int]:
-    return str(step.version), step.stage, int(getattr(step, "margin_rows", 0))
+    return _plain(str(step.version)), str(step.stage), int(getattr(step, "margin_rows", 0))
 
 
 def called(step: Callable[..., Any], data: np.ndarray, values: dict[str, Any]) -> np.ndarray | str:
@@ -64,6 +65,11 @@ def called(step: Callable[..., Any], data: np.ndarray, values: dict[str, Any]) -
     return result if np.isfinite(result).all() else "returned NaN or infinity."
 
 
+def _plain(text: str) -> str:
+    """It goes into messages between nodes, which take only UTF-8. A file's name need not be that."""
+    return text[:_MOST_CHARACTERS].encode(errors="replace").decode()
+
+
 def _told(error: BaseException) -> str:
     place = traceback.extract_tb(error.__traceback__)[-1]
     return f"{type(error).__name__}: {error} (line {place.lineno} of {place.filename.rpartition('/')[2]})"
@@ -72,13 +78,13 @@ def _told(error: BaseException) -> str:
 def _serve(parent: Connection) -> None:
     sys.path[:], name, values = parent.recv()
     step = loaded(name, values)
-    parent.send(step if isinstance(step, str) else about(step))
+    parent.send(_plain(step) if isinstance(step, str) else about(step))
     while True:
         shape, values = parent.recv()
         for data in np.frombuffer(parent.recv_bytes(), np.float32).reshape(shape):
             if isinstance(result := called(step, data, values), str):
                 parent.send_bytes(b"")
-                parent.send(result)
+                parent.send(_plain(result))
                 break
             parent.send_bytes(result.reshape(-1).data)
 

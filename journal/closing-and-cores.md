@@ -59,3 +59,22 @@ Instead its low samples are copied out of the bundle at the end. The bundle late
 Two more were not built. Each would save about 4% of the closing by its count of operations, and change the bytes: spreading late lines along only every fourth ray away from the seams, and spreading the core during the scan into one ring for each sample.
 The rings cannot be surveyed before the closing flats, whose noise is most of what differs between two parts of a scan. [That was tried](engine-cpu.md#what-failed-or-was-not-built).
 The narrow kernel stays out for [its ghosts](bugs/engine/a-30th-of-the-noise.md#a-late-centre).
+
+## Results
+
+**The targets are missed.** With rounding by the noise, an ordinary slice's closing fell by about a sixth, from 47 to 49 ms to about 41, by adding up the steps' gains. The report's last check still takes 90 ms of a core for each of its rows.
+
+This is [the whole scan on one machine](../docs/performance.md#the-whole-kestrel-scan-on-one-machine), in turn, on 32 virtual EPYC cores without AVX-512. The host was busy, above all in the first pair, and the 16 slices that were checked in each run were right.
+The later commit has default rounding and all other changes up to it. It also has the wide kernel, which alone costs a fifth more than 00e9ef5e's.
+
+| | 00e9ef5e | ae876c32 | Target |
+|---|---|---|---|
+| Tail, s | 26.4, 13.1, 11.0 | 12.7, 9.9, 10.3 | 3.5 |
+| First look, s | 6.5, 2.3, 3.4 | 3.8, 2.6, 3.0 | 0.7 |
+| From the centre to the awaited slice's packing, s | 0.96, 0.50, 0.54 | 0.21, 0.39, 0.16 | |
+| The last worker has added all frames, s | 20.3, 5.9, 5.9 | 9.6, 7.1, 7.6 | |
+| Workers' core-seconds | 661, 492, 470 | 539, 506, 526 | 230 |
+| Stores' core-seconds | 307, 233, 232 | 227, 193, 193 | 130 |
+
+**Adding is behind by 6 s when the scan ends.** The code suggests a cause besides the CPU, which was not measured. Seats are even over all of a worker's tasks, but not within one: 128 rows are 8 bundles on 6 cores.
+A worker that is behind has two chunks under way, both of its first task, so four of its cores would idle for half of the time. Handing out chunks until every seat has work should mend that.

@@ -21,16 +21,16 @@ It replaced `client/stragglers.py`, the client's choice by faults, the readers' 
 
 ## Figures
 
-These are from the cluster of [sick-nodes](sick-nodes.md), on four cores of a busy machine. **Each is one run**, in seconds.
+These are from the cluster of [sick-nodes](sick-nodes.md), on four cores of a busy machine. **Each figure is one run**, in seconds. Later ones are from later forms of the rules.
 
 | One store | Tail before | After | Longest acknowledgement before | After | Health names it after |
 |---|---|---|---|---|---|
 | Is sound | 0.8 | 0.9 | 0.2 | 0.4 | |
-| Has a link 100 times slower | 12.2 | 1.3 | 9.0 | 0.9 | 4 (it was 14) |
-| Has one 30 times slower | | 2.6 | | 0.4 | 4 |
-| Loses a fifth of its packets | | 2.4 | | 1.5 | 12 |
+| Has a link 100 times slower | 12.2 | 1.3, 1.0, 0.9 | 9.0 | 0.9, 0.6, 0.4 | 4 (it was 14) |
+| Has one 30 times slower | | 2.6, 0.8 | | 0.4, 0.5 | 4 |
+| Loses a fifth of its packets | | 2.4, 0.7 | | 1.5, 0.4 | 12, 4 |
 | Is cut off from the workers | | 0.9 | | 0.5 | 7 |
-| Is cut off from the stores | | 1.1, 0.9 | | 0.6, 0.3 | 3 |
+| Is cut off from the stores | | 1.1, 0.9, 0.9 | | 0.6, 0.3, 0.3 | 3 |
 | Has a link 10 times slower | 2.5 | 1.2 | 2.4 | 1.4 | 5 (it never did) |
 | Loses large packets both ways | | 0.8 | | 0.4 | 1 |
 | Has a disk that hangs, or is 30 times slower | | 1.3, 2.2 | | 0.4, 0.7 | 3, 5 |
@@ -40,6 +40,11 @@ These are from the cluster of [sick-nodes](sick-nodes.md), on four cores of a bu
 It was seen once at 34.7 s, and now three times at 4 to 11 s. The suspected wait for a peer was a wrong guess: ending it changed nothing.
 A cut-off store went on taking early parts, so some rows had theirs only there. At the end it refused to join them, and a worker waits 3 s for a store that refuses, for each batch of rows.
 Such a store now answers that it lacks the drafts. The rows begin again elsewhere at once.
+
+## Workers that are told to stop
+
+Half of the workers got SIGTERM just before a scan's end. They used to hand over all their rows, for a tail of 4.7 s. They now finish those that need under 4 s, and the tail was 0.8 and 0.7 s.
+If they lose power then, it is still 6.1 s. Of that, 2.5 s are the wait for their leases.
 
 ## Repeats
 

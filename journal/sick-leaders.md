@@ -3,13 +3,13 @@
 ## etcd's lead
 
 etcd holds an election only when heartbeats stop. They are small and need no disk, so a leader with a slow disk or a broken MTU keeps its place.
-These are the longest waits for an acknowledgement, in seconds, on the cluster of [sick-nodes](sick-nodes.md). Each is one run.
+These are the longest waits for an acknowledgement, in seconds, on the cluster of [sick-nodes](sick-nodes.md). Each figure is one run.
 
 | etcd's leader | Before | With prods | And old commits given up, and large pings |
 |---|---|---|---|
-| Has a disk that does 10 writes a second | 4.5 | 2.9 | 2.2 |
-| Loses large packets both ways | The ledger stops | 3.7 | 2.2 |
-| Hears nothing | 2.9 | | 1.7 |
+| Has a disk that does 10 writes a second | 4.5 | 2.9 | 2.2, 2.6 |
+| Loses large packets both ways | The ledger stops | 3.7 | 2.2, 1.7, 1.5 |
+| Hears nothing | 2.9 | | 1.7, 1.4 |
 
 - **Prods.** The leader may have no caller of its own, so a member whose commit is late tells it. Trials on a timer would cost every idle ledger.
 - **A pause, and not a transfer.** etcd hands the lead only to a member that has its whole log, which cannot get there. SIGSTOP is always safe, and keeps the member's vote, which a restart would not.

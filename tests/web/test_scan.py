@@ -222,7 +222,7 @@ def test_a_rerun_that_cannot_start_says_why(farm, visitor):
         page.get_by_label("New name").fill(name)
         page.get_by_role("button", name="Re-run").click()
         expect(page.get_by_role("alert")).to_contain_text(reason)
-    page.get_by_label("Step").fill("0.01")
+    page.get_by_label("Step", exact=True).fill("0.01")
     page.get_by_role("button", name="Sweep").click()
     expect(page.get_by_text("Take larger steps")).to_be_visible()
 

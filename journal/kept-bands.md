@@ -39,6 +39,19 @@ For that, a re-run's first task is spread over all of a worker's cores. Four row
 
 With one worker, these runs show nothing of the dealing. Tests show that with 64, and after a takeover.
 
+## At full size
+
+One run, with rounding by the noise, took **10.9 s** in place of 21.9, and fetched 0.6 GB in place of 18. The rest of that time went like this:
+
+| Part | Seconds | Why |
+|---|---|---|
+| Until the workers began | About 2 | The leader was busy, just after the scan's end. What with is not known in full |
+| Summing and returning | 6.2 | The cores are the limit there. Adding 32 rows took a worker 3.3 s, against 2.5 in the live scan, since bundles of 8 cost more than those of 16 |
+| Two slow workers' last tasks, and backups of one | About 2.5 | A backup has no kept frames |
+
+Keepers then got their rows task by task, so every round of scheduling shared out the rest again. Under the profiler that took the leader 0.17 s a round.
+They now get all of theirs at once, and the later rounds take 0.01 s. That was not run at full size.
+
 ## A wrong guess
 
 We expected the cache to be invisible to the tests. But those that damage or hide stored frames, and then re-run the scan, could then pass without reading them, and one failed. They now run with no cache.

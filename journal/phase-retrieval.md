@@ -103,7 +103,7 @@ The link carried about 0.9 GB/s at full size, which is 27 GB during the scan, or
 
 Narrower margins lose quickly. For L = 3.3, 15 rows give 0.41%, 12 give 0.89% and 10 give 1.5%. For L = 9.9, 50 rows give 0.47%.
 
-Half of the workers still idle, so closing takes twice as long as in an ordinary scan, and **the target of 2.5 s is not expected at full size**. No run was made there. These would use all workers, and were only costed:
+Half of the workers still idle, so closing takes twice as long as in an ordinary scan, and **the target of 2.5 s is not expected at full size**. These changes were not run there, and the tail just before them was 7.8 s. These would use all workers, and were only costed:
 
 | Design | Link, over the frames | Why it was not built |
 |---|---|---|

@@ -39,11 +39,11 @@ class WaitingRows:
         return (row for run in self._runs for row in self._within(run.start, run.stop))
 
     def split_off(self, taken: range) -> "WaitingRows":
-        """Takes these rows, all of which are waiting."""
+        """Takes these consecutive rows, all of which are waiting."""
         (own := copy.copy(self))._runs = [taken]
-        ends = ((run.start, min(run.stop, taken.start), max(run.start, taken.stop), run.stop) for run in self._runs)
-        parts = (self._within(*pair) for a, b, c, d in ends for pair in ((a, b), (c, d)))
-        self._runs = [range(rows[0], rows[-1] + 1) for rows in parts if rows]
+        self._runs.remove(run := next(run for run in self._runs if taken.start in run))
+        parts = self._within(run.start, taken.start), self._within(taken.stop, run.stop)
+        self._runs += [range(rows[0], rows[-1] + 1) for rows in parts if rows]
         return own
 
     def units(self, unit: int) -> int:

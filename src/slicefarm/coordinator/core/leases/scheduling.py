@@ -45,6 +45,8 @@ _TASK_S = 0.5
 """Saved frames are cut into tasks of about this long, so that a worker returns one while the next runs."""
 _LONGEST_TASK = 0.1
 """Of the deadline. Thin bands cost the stores more, but a task cannot be shared out again if the plan changes."""
+_KEEPERS_LEAD_S = 3.0
+"""A keeper gets its rows so much earlier than others would. While any wait, each round must share them out again."""
 _CLEARLY_SLOWER = 2
 _NEARLY_AS_TALL = 0.75
 _UNITS_A_SHARE, _LEAST_ROUNDS = 8, 2
@@ -190,9 +192,12 @@ class _Deal:
     ) -> Iterator[Grant]:
         """The rows that a keeper cannot begin yet are left for it."""
         scan, busy_s = self._scan, {load: time_s + self._own_s[load] for load, time_s in ahead_s.items()}
+        least_bytes = task_bytes(scan, 1)
         for load, run in rows_for_keepers(scan, rows, busy_s, self._link):
             own, most = rows.split_off(run), self._task_sizes(len(run), Costs.of(scan, load.worker.report))[2]
-            while own and self._free_s(load, ahead_s[load]) > 0 and self._room_bytes(load) >= task_bytes(scan, 1):
+            while (
+                own and self._free_s(load, ahead_s[load]) > -_KEEPERS_LEAD_S and self._room_bytes(load) >= least_bytes
+            ):
                 some = own.take(min(fixed_rows or most, fitting_rows(scan, self._room_bytes(load))))
                 self._count(load, len(some), is_kept=True)
                 yield self._grant(load, some, rows)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from slicefarm import engine
 from slicefarm.engine.check import check_scan, report_of
-from slicefarm.engine.steps.moving import Mover
+from slicefarm.engine.steps.moving import Mover, reading_unmoved
 from slicefarm.model.errors import Problem
 from slicefarm.model.lens import Lens
 from slicefarm.model.scan import ScanSettings
@@ -100,6 +100,14 @@ def test_the_rows_that_a_task_fetches_are_all_that_its_lines_pass_through(seed):
         band = settings.geometry.rows_for(own := range(row, row + 1))
         assert np.array_equal(Mover(settings, own, band).moved(range(3), lines[:, band]), whole[:, own])
         assert len(band) <= 2 * settings.margin_rows + 3
+    for row in (0, len(every) // 2, len(every) - 1):  # The report's rows are read from the same band.
+        fetched = settings.with_margins(range(row, row + 1))
+
+        def read_band(kind, frames, some, fetched=fetched):
+            assert fetched.start <= some.start and some.stop <= fetched.stop
+            return np.full((len(frames), len(some), columns), 100, np.uint16)
+
+        reading_unmoved(settings, read_band)("projections", [0], range(row * settings.bin, (row + 1) * settings.bin))
 
 
 def test_shifts_stay_with_their_projections_when_some_are_left_out():

@@ -50,7 +50,8 @@ def reading_unmoved(settings: ScanSettings, read_band: ReadBand) -> ReadBand:
     """
     if not settings.is_mapped:
         return read_band
-    pixels = replace(settings, bin=1, tilt_deg=0)  # Those who read these frames allow for both by themselves.
+    # Readers bin and allow for a tilt by themselves. No task has the rows that fill no bin.
+    pixels = replace(settings, bin=1, tilt_deg=0, rows=settings.slices * settings.bin)
     ceiling = declared_ceiling(settings)
 
     @functools.lru_cache(_KEPT_FIELDS)

@@ -78,3 +78,8 @@ Ten of the twelve last workers in the three runs had 48 rows. The other two had 
 - The design took most of the 2 s for unequal machines. They explain about a third of the tail at most, together with the size of a bundle.
 - The stores were suspected of lacking CPU or disk. They are idle for half of the tail, and wait for their disks for 3% of it.
 - These tails are longer than the 2.5 to 2.8 s of 0.9.0. The two were not timed in turn or on the same machines, and the host took 8 to 15% of the cores here. So this table does not show how much of that the fixes since then have cost.
+
+## The second question
+
+Rounding by the noise, pending frames, kept bands, finer dealing, half acquisitions in sectors and the one judge of paths were each measured on a few cores, or in a model.
+**Do their gains hold on unequal machines behind a real link, and does any of them misjudge a sound cluster of this size?** The layout is the same, with one run of each recipe.

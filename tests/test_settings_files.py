@@ -22,7 +22,9 @@ def read(tmp_path, content, name="settings.toml", without=()):
 
 
 def saved(tmp_path, **fields):
-    recipe = Recipe(id="1", settings=SETTINGS, engine="", software="", **fields)
+    recipe = Recipe(
+        id="1", settings=SETTINGS.changed({"shifts_px": [(0, 0), (1, 0), (2, 0)]}), engine="", software="", **fields
+    )
     found = read(tmp_path, msgspec.json.encode(recipe), "rock.recipe.json")
     assert found == read(tmp_path, msgspec.json.encode({"recipe": recipe, "warnings": []}), "rock.npy.json")
     return found
@@ -58,7 +60,7 @@ def test_a_wrong_file_is_refused_by_its_cause(tmp_path, content, words):
 
 def test_a_recipe_gives_neither_its_lists_of_frames_nor_a_centre_that_was_searched_for(tmp_path):
     found = saved(tmp_path, search=CenterSearch(center=4.5, spread=0, by_row={0: 4.5}))
-    assert found["filter"] == "hann" and not found.keys() & {"center", "center_guess", "skip_flats"}
+    assert found["filter"] == "hann" and not found.keys() & {"center", "center_guess", "skip_flats", "shifts_px"}
     assert saved(tmp_path)["center"] == 4.5
 
 

@@ -14,11 +14,12 @@ from slicefarm.model.recipe import Recipe
 from slicefarm.net.event_loop import run_loop
 
 _MOST_BYTES = 1 << 26
-_NUMBERS_FRAMES = {
+_OF_ITS_FRAMES = {
     "turn",
+    "shifts_px",
     *(name for name, (kind, about) in SETTINGS.items() if (kind, about.panel) == (Numbers, FRAMES)),
 }
-_OFF = {"paganin": 0.0, "closing_flats": 0, **dict.fromkeys(("shifts_px", "distortion", "beam_hardening", "steps"), ())}
+_OFF = {"paganin": 0.0, "closing_flats": 0, **dict.fromkeys(("distortion", "beam_hardening", "steps"), ())}
 """A recipe has None for these, which would leave them as they are in a re-run."""
 
 
@@ -92,7 +93,7 @@ def _of_recipe(recipe: Recipe, with_center: bool, without: Collection[str]) -> d
     settings = _OFF | given(recipe.settings)
     if settings["remove_rings"]:
         settings = {"ring_strength": 1.0, "ring_method": "average"} | settings
-    left_out = {*without, *_NUMBERS_FRAMES, *(() if with_center else ("center",))}
+    left_out = {*without, *_OF_ITS_FRAMES, *(() if with_center else ("center",))}
     if not with_center and settings.get("center_guess") == (recipe.settings.columns - 1) / 2:
         left_out.add("center_guess")  # The search began in the middle, as it does without a guess.
     return {name: value for name, value in settings.items() if name not in left_out}

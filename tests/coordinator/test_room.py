@@ -178,7 +178,7 @@ async def test_third_copies_pass_the_high_water_mark_as_far_as_they_leave_room_f
     stage = await with_third_copies(fill)
     assert (min(len(record.holders) for scan in stage.scans for record in scan.records.values()) == 3) == all_fit
     assert ("no_room_for_third_copies" in stage.alarms()) != all_fit
-    assert (max(stage.fills()) > 0.905) == some_pass
+    assert (max(stage.fills()) > 0.901) == some_pass  # The mark, and one frame.
 
 
 @pytest.mark.parametrize(("fill", "lost"), [(0.68, "s3"), (0.7, "s0")])

@@ -90,6 +90,19 @@ def test_frames_are_sent_from_a_file_while_it_is_written_with_the_encoders_angle
         np.testing.assert_array_equal(saved, file["/entry/data/data"])
 
 
+def test_a_plan_in_radians_is_declared_in_degrees(beamline, client, monkeypatch):
+    declared, opened = [], client.open
+    monkeypatch.setattr(
+        client, "open", lambda scan, settings, uid: declared.append(settings) or opened(scan, settings, uid)
+    )
+    with init_devices():
+        phi = SimMotor(units="rad")
+    beamline["RE"].subscribe(streamer := Streamer(client, "bluesky", "camera", "phi", flat_value=20_000, center=63.5))
+    beamline["RE"](bp.scan([beamline["camera"]], phi, 0, np.pi / 2, 3))
+    for settings in client.recipe(streamer.wait().name).settings, declared[0]:
+        assert settings.angles_deg == pytest.approx([0, 45, 90])
+
+
 def test_runs_of_other_motors_are_left_alone(beamline, client):
     streamer = streaming(beamline, client, flat_value=20_000)
     beamline["RE"](bp.scan([beamline["camera"]], beamline["x"], 0, 5, 3))

@@ -82,24 +82,33 @@ class Streamer:
         own, planned = start.get(_KEY, {}), planned_angles(start, self._angle)
         if own is not False and (own or planned or "angles_deg" in self._settings):
             self._running[start["uid"]] = Run(self._detector, self._angle, self._streams)
-            defaults = {"name": f"scan-{start.get('scan_id', 0)}-{start['uid'][:8]}", "angles_deg": planned or ()}
+            defaults = {"name": f"scan-{start.get('scan_id', 0)}-{start['uid'][:8]}"}
             settings = [defaults | {"flats": 0, "measured_angles": bool(self._angle)}, self._settings, own]
-            self._sendings[start["uid"]] = _Sending(self._client, self._group, start["uid"], settings)
+            self._sendings[start["uid"]] = _Sending(self._client, self._group, start["uid"], settings, planned or [])
 
 
 class _Sending:
     """One run's. Its first frame opens the scan, since only that shows the frames' shape and type for sure."""
 
-    def __init__(self, client: Client, group: str, uid: str, settings: list[Mapping[str, Any]]) -> None:
+    def __init__(
+        self, client: Client, group: str, uid: str, settings: list[Mapping[str, Any]], planned: list[float]
+    ) -> None:
         self._client, self._group, self._uid, self._asked = client, group, uid, settings
         self._threads, self._has_stopped = ThreadPoolExecutor(_SENDERS, "slicefarm-bluesky"), threading.Event()
         self._opening, self._scan = threading.Lock(), ""
         self._settings: ScanSettings | None = None
         self._lacking: dict[FrameKind, set[int]] = {}
         self._error: Exception | None = None
+        self._planned, self._held = planned, list[Exposure]()
+        """The plan's angles are in the motor's unit, so frames are held until a projection shows that."""
 
     def send(self, exposure: Exposure) -> None:
-        self._threads.submit(self._put, exposure)
+        self._held.append(exposure)
+        if self._planned and exposure.kind == "projections":
+            self._asked.insert(0, {"angles_deg": [angle * exposure.degrees for angle in self._planned]})
+            self._planned = []
+        while self._held and not self._planned:
+            self._threads.submit(self._put, self._held.pop(0))
 
     def fail(self, error: Exception) -> None:
         """An open scan still gets the other frames, so a re-run can do without the one that failed."""
@@ -108,6 +117,7 @@ class _Sending:
             log.error("Run %s cannot be streamed whole. %s", self._uid, error)
 
     def stop(self) -> None:
+        self._held.clear()
         self._threads.shutdown(wait=False)
         self._has_stopped.set()
 
@@ -117,7 +127,7 @@ class _Sending:
         if self._error:
             raise self._error
         if not self._settings:
-            raise invalid(f"Run {self._uid} had no frames of this detector in the streams that are looked at.")
+            raise invalid(f"Run {self._uid} had no projections of this detector in the streams that are looked at.")
         if lacks := " and ".join(f"{len(some):,} {kind}" for kind, some in self._lacking.items() if some):
             advice = "`slicefarm rerun --incomplete` does without them."
             raise Problem(409, "frames_missing", f"The run has ended, and {self._scan} lacks {lacks}. {advice}")

@@ -19,7 +19,7 @@ _OF_ITS_FRAMES = {
     "shifts_px",
     *(name for name, (kind, about) in SETTINGS.items() if (kind, about.panel) == (Numbers, FRAMES)),
 }
-_OFF = {"paganin": 0.0, "closing_flats": 0, **dict.fromkeys(("distortion", "beam_hardening", "steps"), ())}
+_OFF = {"paganin": 0.0, **dict.fromkeys(("distortion", "beam_hardening", "steps"), ())}
 """A recipe has None for these, which would leave them as they are in a re-run."""
 
 

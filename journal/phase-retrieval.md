@@ -101,6 +101,9 @@ The link carried about 0.9 GB/s at full size, which is 27 GB during the scan, or
 | One tall run of rows for each core, in its fork | For 64 rows on two cores, the frames were added after 1.7 s in place of 2.3, and the first look took 2.1 s in place of 2.8. The tail stayed at 6.3 s, since those rows wobble, and it costs a tenth more CPU. These are single runs on a busy machine |
 | The team is the quickest workers, and as many as the link can feed | With speeds that differ fourfold, the slowest member is the median worker. The plan took closing at its worst, and chose 56 to 96 rows by the workers' speed. It now chooses 64 at any |
 
+An interlaced phase scan of 900 x 160 x 640 on six capped workers is accepted. Its tail went from 8.4 s to 4.6 at `tolerance` 1e-4, and is 3.6 with rounding by the noise.
+In one pass it went from 5.0 s to 2.8 with that rounding. These are single runs, and include the other changes of this release.
+
 Narrower margins lose quickly. For L = 3.3, 15 rows give 0.41%, 12 give 0.89% and 10 give 1.5%. For L = 9.9, 50 rows give 0.47%.
 
 Half of the workers still idle, so closing takes twice as long as in an ordinary scan, and **the target of 2.5 s is not expected at full size**. These changes were not run there, and the tail just before them was 7.8 s. These would use all workers, and were only costed:

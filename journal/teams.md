@@ -53,4 +53,4 @@ Live scans in sectors were dealt in whole bundles of 16, and [ten of the twelve 
 Among those with 32, that time fell with the speed that they reported, by a power of 0.3 to 0.9. So the speed of adding stands in for that of closing, which a worker could measure only at a scan's end.
 
 Shares are now in proportion to that speed, in steps of four rows for each core. A two-core worker closes 36 rows no sooner than 40, so plain steps of four would gain nothing more.
-For 64 two-core workers that differ twofold, the busiest one now has under 1.14 times the even time, on paper. With whole bundles it had 48 rows, and so two bundles on one core. This has not run at full size.
+For 64 two-core workers that differ twofold, the busiest one now has under 1.14 times the even time, on paper. With whole bundles it had 48 rows, and so two bundles on one core.

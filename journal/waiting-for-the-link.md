@@ -30,4 +30,20 @@ A worker that gets nothing done is judged as soon as before, since time is excus
 - **Doubting a moving worker for as long as the others' slices fill the link.** Verdicts then came in the scan's last seconds, from a slowness that was remembered from before.
 - **The real nodes in the simulator**, with 16 workers and 100 MB of frames. Its link is one fair queue, so it repeated only 2.7% of a half acquisition, and took minutes.
 
-None of this has run at full size.
+## At full size
+
+These are single runs, with the release's other changes too. The machines' speeds differed by a factor of 2.6 to 5.7, and not of two.
+
+| | Backups; updates repeated: before | After |
+|---|---|---|
+| Half a turn | 1 to 3; 0.1 to 0.6% | 0; 0, and in another run 17; **2.8%** |
+| A full turn | 57; 5% | 8; 1.2% |
+| Four interlaced passes | 10; 2% | 0; 0 |
+| Phase retrieval | 33; 16% | 35; **9.6%** |
+| A half acquisition | 363; 61% | 217; **35%** |
+
+**The half acquisition is not cured.** Its sums began again when its centre was found, 7.6 s before the end, which is part of that 35%. By the bytes that were fetched again, backups repeated about a sixth of it.
+They began while the workers were catching up and the link had room, and went on while it was full. Two causes are likely, and neither has been tested:
+
+- The judge takes only a last part to be left of each slice, once a scan has any early parts. Here most of every slice was left, so the link's time seemed about a quarter of what it was. Workers should report what is really unsent.
+- A verdict stands once any of its rows is backed up, so the rest are dealt out even after the link has filled.

@@ -83,3 +83,26 @@ Ten of the twelve last workers in the three runs had 48 rows. The other two had 
 
 Rounding by the noise, pending frames, kept bands, finer dealing, half acquisitions in sectors and the one judge of paths were each measured on a few cores, or in a model.
 **Do their gains hold on unequal machines behind a real link, and does any of them misjudge a sound cluster of this size?** The layout is the same, with one run of each recipe.
+
+The code is that of 4e7751e6, which lacks the later changes to phase retrieval, the early search and the judging of queued workers. Rounding follows the noise unless it is marked. Every slice had the reference's digest.
+The machines were not those of the first table, so the two are not timed in turn.
+
+| Seconds | Ordinary | Again | At 1e-4 | Full turn | Phase retrieval | Interlaced | Half acquisition |
+|---|---|---|---|---|---|---|---|
+| **Tail** | **2.73** | **3.25** | **2.64** | **3.41** | **7.79** | **3.89** | **21.0** |
+| First look | 1.32 | 1.77 | 0.83 | 1.26 | 4.00 | 1.32 | 4.69 |
+| An acknowledgement: slowest 1% | 0.90 | 0.75 | 0.60 | 0.69 | 0.81 | 0.72 | 0.77 |
+| Half of the workers have heard of all frames | 0.19 | 0.53 | 0.17 | 0.41 | 0.15 | 0.49 | 0.12 |
+| Centre known | 0.64 | 0.85 | 0.50 | 0.48 | 1.65 | 0.40 | -7.7 |
+| Added: half of them; the last | 0.46; 1.28 | 0.75; 3.03 | 0.48; 2.47 | 0.70; 3.17 | 3.75; 5.49 | 0.74; 1.00 | 14.8; 19.0 |
+| Stored: half of them; the last | 1.43; 2.46 | 1.80; 2.80 | 1.32; 2.49 | 2.18; 3.27 | 5.54; 7.56 | 2.31; 3.75 | 18.0; 20.8 |
+| GB fetched; returned | 16.1; 5.9 | Not told from its re-run | 16.6; 12.4 | 16.4; 11.5 | 32.5; 5.2 | 16.1; 5.9 | 18.9; 27.9 |
+| Backups; updates that were repeated | 0 | Not told from its re-run | 17; 2.8% | 8; 1.2% | 35; 9.6% | 0 | 217; 35% |
+
+The re-run took 10.9 s, and fetched about 1 GB.
+
+- **The wait for the last frames has halved, and the rest stands.** The median worker still takes 0.7 to 1 s from the centre to its last slice, and the last one a second more.
+- **Rounding bought an ordinary scan no time**, as the design had found. It halves its bytes. The other recipes were not run at 1e-4, so its share of their gain is not known at this size.
+- **Backups still come too late to help.** They begin about 2 s into a tail that ends at 2.6. Beside a full link they still repeated a third of a half acquisition's work.
+- A half acquisition's sums begin again once its centre is known, 7.7 s before the end. Its first sectors have then crossed in vain, and 19 GB were left at the last frame. Its first search is the thing to bring forward.
+- Interlaced passes no longer wait for the link, but for their closing, which takes 1.5 s.

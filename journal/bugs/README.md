@@ -587,6 +587,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [drains-that-never-end](upkeep/drains-that-never-end.md): Seven drains that never ended
 - [drains-wait-for-damage](upkeep/drains-wait-for-damage.md): Drains waited for damaged data, a failing disk or the archive
 - [dying-disks-never-drain](upkeep/dying-disks-never-drain.md): A store whose disk hung, or was read-only with a bad index, was never drained
+- [failed-drops-hide-orphans](upkeep/failed-drops-hide-orphans.md): One outage of a disk could hide its orphans for an hour
 - [failing-store-starves-archiving](upkeep/failing-store-starves-archiving.md): A store that kept failing could put off archiving by age for ever
 - [failures-with-no-cause](upkeep/failures-with-no-cause.md): Runs that failed once, with no cause found
 - [forgotten-scans-unseen](upkeep/forgotten-scans-unseen.md): Scans that a restored ledger had forgotten took up room unseen

@@ -490,3 +490,17 @@ async def test_a_disk_that_fails_writes_and_reads_lists_nothing_from_memory(disk
             assert disk.summary("ab") == (UNREADABLE if reads_fail else sound)
         await asyncio.to_thread(eventually, lambda: not disk.pulse.trouble)
     assert disk.summary("ab") == sound
+
+
+def test_many_drops_that_fail_in_one_outage_put_the_next_try_off_no_further_than_one(disk, monkeypatch):
+    monkeypatch.setattr("slicefarm.store.keeping.disk.time", clock := SimpleNamespace(monotonic=lambda: 0))
+    for scan_id in (scan_ids := [f"{number}a" for number in range(8)]):
+        disk.write(scan_id, {NAME: BLOB})
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pwrite", failing(errno.EIO))
+        for scan_id in scan_ids:
+            with pytest.raises(Problem, match="Input/output"):
+                disk.drop(scan_id, [NAME], disk.listing(scan_id).ticket)
+    clock.monotonic = lambda: 5
+    disk.recall_given_up()
+    assert all(disk.names(scan_id) == {NAME} for scan_id in scan_ids)

@@ -299,9 +299,12 @@ class Disk(BlobSource):
             raise unavailable(f"Cannot erase {self._blobs / scan_id}: {error.strerror}.") from error
 
     def _give_up(self, scan_id: str, names: Iterable[str], error: OSError | None = None) -> None:
-        """Nothing shows when any other error than "read-only" has passed, so the next try comes later each time."""
+        """Nothing shows when any other error than "read-only" has passed, so the next try comes later each time.
+
+        Drops that fail before that try count as one, or a single outage would put it off for an hour.
+        """
         self._given_up[scan_id] = self._given_up.get(scan_id, set()).union(names)
-        if error and error.errno != errno.EROFS:
+        if error and error.errno != errno.EROFS and time.monotonic() >= self._recall_at:
             self._recall_after_s = min(_LONGEST_RECALL_S, 2 * self._recall_after_s)
             self._recall_at = time.monotonic() + self._recall_after_s
 

@@ -67,6 +67,13 @@ def test_the_standby_must_gain_more_than_it_loses(heard_workers, waiting, lackin
     assert reaches_more(Appeal("b", waiting, 0), prompt_leader()[0], fleet) == gives_way
 
 
+@pytest.mark.parametrize(("heard", "waiting", "is_heeded"), [(8, 1, False), (3, 1, False), (2, 2, False), (1, 3, True)])
+def test_a_resting_standby_must_gain_over_half(heard, waiting, is_heeded):
+    fleet, (promptness, _), appeal = cluster(heard), prompt_leader(), Appeal("b", {"worker": waiting}, 0)
+    assert reaches_more(appeal, promptness, fleet)
+    assert reaches_more(replace(appeal, is_resting=True), promptness, fleet) == is_heeded
+
+
 @pytest.mark.parametrize("cause", ["stall", "slow answer", "open call", "refusal"])
 def test_a_leader_keeps_the_lead_while_the_wait_may_be_of_its_own_making(cause):
     fleet, appeal, (promptness, clock) = cluster(4), Appeal("b", {"worker": 4}, 0), prompt_leader()

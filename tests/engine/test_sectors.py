@@ -264,7 +264,7 @@ def test_a_row_that_closes_alone_has_the_same_bytes_and_does_not_wait_for_its_bu
 EXACT = {
     "no rounding": ({}, {"tolerance": 0, "skip_projections": (0, 7, 8, 199)}),
     "golden angles": ({"angles_deg": GOLDEN}, {"remove_zingers": True}),
-    "a half acquisition": ({"angles_deg": 2 * HALF, "off_middle": 200}, {"tolerance": 2e-5}),
+    "a half acquisition": ({"angles_deg": 2 * HALF, "off_middle": 200}, {}),
     "a full turn beside a slit": ({"angles_deg": 2 * HALF}, {}),
 }
 
@@ -273,6 +273,8 @@ EXACT = {
 def test_the_exact_pass_need_not_wait_for_closing_flats(case, monkeypatch):
     phantom = Phantom("rock", 2, **{"angles_deg": HALF} | EXACT[case][0])
     settings, frames = phantom.settings(**ORDINARY, **EXACT[case][1]), phantom.frames()
+    if case == "a half acquisition":  # Later engines sum it in sectors.
+        settings = for_engine("fourier-9", settings)
     frames["projections"][100] = frames["darks"][0]
     for kind in ("flats", "projections") * ("slit" in case):
         frames[kind][..., :60] = 100

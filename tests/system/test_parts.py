@@ -89,11 +89,11 @@ def test_every_route_gives_the_slices_and_none_gives_an_early_part(start, tmp_pa
         assert [farm.ask("GET", f"{path}/{route}/0").status_code for route in ("slices", "packed/slices")] == [409] * 2
         assert all(are_sectors(finish(farm, scan)))
         exporting.result()
-        assert any(map(is_part, came))
+        assert list(map(is_part, came)) == [True] * scan.rows
         assert client.volume(scan.name).tobytes() == scan.reference.tobytes()
     assert np.array_equal([tifffile.imread(file) for file in sorted(tmp_path.glob("stack/*.tiff"))], scan.reference)
     picture = np.load(io.BytesIO(farm.get(f"{path}/slices/3?size=64").content))
-    assert np.allclose(picture, reduced(scan.reference[3], 64), 0, 1e-6 * abs(picture).max())
+    assert np.array_equal(picture, reduced(scan.reference[3], 64))
     assert farm.http.get(first["url"]).status_code == 503  # The stores have let go of it.
 
 

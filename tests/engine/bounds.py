@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from benchmarks import sectors
 from benchmarks.rounding import shares_of_bound
+from tests.engine.scans import slices_of
 
 
 def assert_within_default_bound(phantom, settings, frames, row=0):
@@ -12,6 +13,16 @@ def assert_within_default_bound(phantom, settings, frames, row=0):
     shares, is_in_sectors = shares_of_bound(settings, frames, sectors.photon_noise(phantom, settings, row), row)
     assert (shares < 1).all()
     return is_in_sectors
+
+
+def assert_default_is_near_unrounded(settings, frames):
+    """For frames of photon counts from anywhere. Their noise is drawn once more, to see what it does to a slice."""
+    counts, dark = frames["projections"], frames["darks"].mean(axis=0) if settings.darks else 0
+    drawn = np.random.default_rng(0).normal(counts, np.sqrt(np.maximum(counts - dark, 0)))
+    noisier = frames | {"projections": np.rint(drawn).clip(0).astype(counts.dtype)}
+    exact, other = (slices_of(replace(settings, tolerance=0), each) for each in (frames, noisier))
+    for image, own, noise in zip(slices_of(settings, frames), exact, other - exact, strict=True):
+        assert sectors.rms(image - own) <= max(sectors.rms(noise) / 20, 1e-4 * sectors.rms(own))
 
 
 def late_error(phantom, settings, frames, row=0):

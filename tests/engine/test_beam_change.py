@@ -11,6 +11,7 @@ from slicefarm.engine.sectors.sector_sum import SectorSum
 from slicefarm.model.engines import for_engine
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Sweep
+from tests.engine.bounds import assert_default_is_near_unrounded
 from tests.engine.scans import frames_of, reader, slices_of
 
 SCAN = Made(rows=2, counts=30_000, rise_of_stripes=0.5)
@@ -45,6 +46,7 @@ def test_the_slices_are_those_of_frames_that_were_each_divided_by_their_own_flat
     expected = slices_of(bare, {"projections": divided})
     plain, followed = (distance(slices_of(settings.changed({"closing_flats": n}), frames), expected) for n in (0, 5))
     assert followed < plain / 20
+    assert_default_is_near_unrounded(scan.settings.changed(recipe | {"closing_flats": 5}), frames)
 
 
 def test_a_row_that_lost_one_series_keeps_the_other():

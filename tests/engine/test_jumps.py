@@ -10,6 +10,7 @@ from experiments.checks.scans import GOOD, random_scan
 from slicefarm.engine import RunningSum, Threads, find_center, find_centers
 from slicefarm.model.engines import for_engine
 from slicefarm.model.recipe import Sweep
+from tests.engine.bounds import assert_default_is_near_unrounded
 from tests.engine.test_bad_frames import ANGLES, dimmed, listed, scan, spoil
 from tests.engine.test_bad_pixels import distance, result
 
@@ -44,6 +45,8 @@ SPOILT = [
 @pytest.mark.parametrize(("made", "numbers", "reason"), SPOILT)
 def test_the_slice_is_that_of_a_scan_without_them(made, numbers, reason):
     settings, frames = made(numbers)
+    assert listed(result(settings, frames)[1]) == [("projections", reason, list(numbers))]
+    assert_default_is_near_unrounded(settings, frames)
     image, flaws = result(settings := replace(settings, tolerance=1e-4), frames)
     assert listed(flaws) == [("projections", reason, list(numbers))]
     assert distance(image, result(replace(settings, skip_projections=tuple(numbers)), frames)[0]) < 0.01

@@ -11,7 +11,7 @@ from slicefarm.engine.angles import angle_weights, turn_weights
 from slicefarm.engine.sectors.sector_sum import SectorSum
 from slicefarm.engine.sweeps import Sums
 from slicefarm.model.sectors import late_flats
-from tests.engine.bounds import late_error
+from tests.engine.bounds import assert_within_default_bound, late_error
 from tests.engine.test_sectors import change
 
 COUNT = 300
@@ -59,6 +59,7 @@ def test_a_steady_turn_is_summed_as_it_comes(first_deg, arc_deg, speed, recipe, 
     sums, early = streamed(settings, planned, frames, ahead)
     assert early >= 4 and sums.close(0).chunks == summed(SectorSum, settings, frames).close(0).chunks
     assert (late_error(phantom, settings, frames) < 1 / 30 if recipe else change(settings, frames) < [1, 8]).all()
+    assert assert_within_default_bound(phantom, settings, frames)
 
 
 @pytest.mark.parametrize("spoil", [lambda a: 1.1 * a, lambda a: 2 * a, lambda a: -a, lambda a: np.minimum(a, 100)])

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from scipy.ndimage import gaussian_filter
 
 from benchmarks.phantoms import SAMPLES, Phantom
-from benchmarks.sectors import ORDINARY, PHASE, rms, summed
+from benchmarks.sectors import ORDINARY, PHASE, photon_noise, rms, summed
 from slicefarm.engine import RunningSum, Threads, instruction_sets, reconstruct, reconstruct_sweep
 from slicefarm.engine.footprint import Footprint
 from slicefarm.engine.rings import Stripes
@@ -287,8 +287,13 @@ def test_the_exact_pass_need_not_wait_for_closing_flats(case, monkeypatch):
     assert [with_closing_flats_last(settings, spoiled).close(row) is None for row in (0, 1)] == [False, True]
 
     image = slices_of(replace(settings, tolerance=settings.rms_tolerance), frames)[0]
+    by_default, noise = (
+        slices_of(replace(settings, tolerance=msgspec.UNSET), frames)[0],
+        photon_noise(phantom, settings),
+    )
     monkeypatch.setattr("slicefarm.model.sectors.LEAST_COLUMNS", 9999)  # Each projection then gets its own flat.
-    assert rms(image - slices_of(replace(settings, tolerance=0), frames)[0]) < 1.5e-4 * rms(image)
+    exact = slices_of(replace(settings, tolerance=0), frames)[0]
+    assert rms(image - exact) < 1.5e-4 * rms(image) and rms(by_default - exact) < rms(noise) / 20
 
 
 def test_with_phase_retrieval_the_exact_pass_waits_for_closing_flats():

@@ -8,9 +8,10 @@ from slicefarm.sources.synthetic import SyntheticScan, synthetic_settings
 
 
 @pytest.mark.parametrize("blank_frames", [[], [100]])
-def test_tiles_sent_during_the_scan_give_the_ordinary_slice_byte_for_byte(blank_frames):
+@pytest.mark.parametrize("rounding", [{"tolerance": 1e-4}, {}], ids=str)
+def test_tiles_sent_during_the_scan_give_the_ordinary_slice_byte_for_byte(blank_frames, rounding):
     """The neighbours of a blank frame take its weight at the end, which changes tiles that were sent long before."""
-    settings = synthetic_settings(1, 768, 300).changed({"tolerance": 1e-4})
+    settings = synthetic_settings(1, 768, 300).changed(rounding)
     scan, receiver, early = SyntheticScan(settings, 3), Receiver(settings.columns), []
     frames = scan.read_band("projections", range(300), range(1))
     frames[blank_frames] = 0
@@ -29,6 +30,7 @@ def test_tiles_sent_during_the_scan_give_the_ordinary_slice_byte_for_byte(blank_
         ending, ordinary = sender.ending(), pack_slice("slices.0", *running.final(0))
 
     assert receiver.finish(0, ending) == ordinary
-    assert len(ending.corrections) + sum(len(batch.blob) for batch in ending.batches) < 0.8 * len(ordinary.blob)
+    if rounding:  # The tiles' step goes by the tolerance, so they save little of a slice that follows its noise.
+        assert len(ending.corrections) + sum(len(batch.blob) for batch in ending.batches) < 0.8 * len(ordinary.blob)
     with pytest.raises(MismatchError):
         Receiver(settings.columns).finish(0, ending)  # It has restarted, and lost the early tiles.

@@ -68,8 +68,14 @@ def test_closing_flats_are_stood_in_for_by_what_has_come_and_the_slices_are_as_e
     assert client.preview(scan.name, 20).assumed == []
 
 
-def test_the_groups_last_flats_and_centre_stand_in_and_no_other_groups(farm, client, scan):
-    scan.settings |= {"tolerance": 1e-4}
+def finely_rounded(scan):
+    """Previews are not rounded by the noise, even if the slices are."""
+    return dataclasses.replace(scan, settings=scan.settings | {"tolerance": 1e-4}).reference
+
+
+@pytest.mark.parametrize("rounding", [{"tolerance": 1e-4}, {}], ids=str)
+def test_the_groups_last_flats_and_centre_stand_in_and_no_other_groups(farm, client, scan, rounding):
+    scan.settings |= rounding
     farm.run(scan)
     second = dataclasses.replace(scan, name=scan.name + "-2", settings=scan.settings | {"center": None})
     stranger = dataclasses.replace(second, name=f"{uuid.uuid4().hex}/first")
@@ -79,7 +85,7 @@ def test_the_groups_last_flats_and_centre_stand_in_and_no_other_groups(farm, cli
     seen = with_all_projections(lambda: client.preview(second.name, 20))
     lent = [f"The {kind} are those of {scan.name}." for kind in ("darks", "flats")]
     assert seen.assumed == [f"The centre, 43.25, is that of {scan.name}.", *lent]
-    assert error_of(seen.image, scan.reference[20]) < 1e-3
+    assert error_of(seen.image, finely_rounded(scan)[20]) < 1e-3
     seen = with_all_projections(lambda: client.preview(stranger.name, 20))
     assert seen.assumed[0] == "The centre, 47.5, is the detector's middle."
     assert scan.name not in str(seen.assumed)
@@ -164,9 +170,10 @@ def test_readers_who_never_stop_and_a_dying_node_change_no_slice(start_farm, sca
         assert each.image.tobytes() == np.stack(expected).tobytes()
 
 
-def test_a_sum_that_has_only_just_begun_is_helped_out_with_a_sketch(start_farm, scan):
+@pytest.mark.parametrize("rounding", [{"tolerance": 1e-4}, {}], ids=str)
+def test_a_sum_that_has_only_just_begun_is_helped_out_with_a_sketch(start_farm, scan, rounding):
     farm = start_farm(workers=1, gups=0.001)
-    scan.settings |= {"fps": 10, "deadline_s": 3600, "tolerance": 1e-4}
+    scan.settings |= {"fps": 10, "deadline_s": 3600} | rounding
     farm.open(scan)
     send(farm, scan, "projections")
     send(farm, scan, "darks", "flats")
@@ -175,7 +182,7 @@ def test_a_sum_that_has_only_just_begun_is_helped_out_with_a_sketch(start_farm, 
         seen = client.preview(scan.name, row := leases[0]["start"])
         small = [client.overview(scan.name, size) for size in (14, 12)]
     assert (seen.projections, seen.partial) == (120, True)
-    assert error_of(seen.image, scan.reference[row]) < 1e-3
+    assert error_of(seen.image, finely_rounded(scan)[row]) < 1e-3
     for size, each in zip((14, 12), small, strict=True):
         assert error_of(each.image, np.stack([reduced(image, size) for image in scan.reference[each.rows]])) < 0.1
 

@@ -7,9 +7,10 @@ import sys
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
+from slicefarm.local import layout
 from slicefarm.local.cluster import local_cluster
-from slicefarm.model.config import WorkerSettings
 from tests import s3, tidying
 from tests.plans import steady_plan
 
@@ -40,10 +41,17 @@ def cluster_file(tmp_path_factory):
         yield file
 
 
+@pytest.fixture(autouse=True)
+def _without_caches(request):
+    """For every local cluster that an `uncached` test starts, in whatever way."""
+    if request.node.get_closest_marker("uncached"):
+        usual, patch = layout._worker_settings, request.getfixturevalue("monkeypatch")
+        patch.setattr(layout, "_worker_settings", lambda plan: replace(usual(plan), cache_mb=0))
+
+
 @pytest.fixture
-def start_cluster(tmp_path, request):
+def start_cluster(tmp_path):
     """Starts a cluster for this test alone, from fields of `LocalPlan`, and returns its cluster.json."""
-    usual = {"worker_settings": WorkerSettings(cache_mb=0)} if request.node.get_closest_marker("uncached") else {}
     folders = (tmp_path / f"cluster-{index}" for index in itertools.count())
     with contextlib.ExitStack() as stack:
-        yield lambda **plan: stack.enter_context(local_cluster(next(folders), steady_plan(**usual | plan)))
+        yield lambda **plan: stack.enter_context(local_cluster(next(folders), steady_plan(**plan)))

@@ -122,6 +122,7 @@ def test_a_series_that_was_archived_after_the_backup_is_not_cut_short_while_the_
         farm.check(many.volume(series, 1))
 
 
+@pytest.mark.uncached
 def test_reruns_that_followed_their_series_at_the_backup_go_on_with_the_later_frames(tmp_path):
     sources = [many.random_series(36) for _ in range(4)]
     with running(folder := tmp_path / "farm", coordinators=1) as farm:

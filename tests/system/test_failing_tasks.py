@@ -17,6 +17,7 @@ Sums.add = lambda self, kind, frames: {death} if frames.shape[2] == 26 else add(
 """
 
 
+@pytest.mark.uncached
 def test_an_error_in_any_step_fails_only_its_scan_which_can_then_be_rerun(start_farm, tmp_path):
     farm, errors = start_farm(workers=3), TaskErrors(tmp_path / "errors")
     workers = [name for name, node in farm.nodes.items() if node["role"] == "worker"]

@@ -253,3 +253,9 @@ def test_clients_are_told_whom_a_ledger_that_was_put_back_waits_for(start_farm):
     eventually(lambda: "Start every store" in answer())
     farm.restart("store-1")
     farm.run(random_scan())
+
+
+def test_these_tests_workers_keep_no_bands(tmp_path):
+    """Or they could pass with frames that no store has."""
+    with running(tmp_path, None):
+        assert load_config(tmp_path / "config.toml").workers.cache_mb == 0

@@ -24,6 +24,7 @@ def listed(farm, series, volumes):
 
 
 @pytest.mark.parametrize("way", ["no backup", "a backup", "no rebuild"])
+@pytest.mark.uncached
 def test_a_running_series_has_the_same_publications_without_any_worker(tmp_path, way):
     series = many.random_series(48, rows=40)
     with running(folder := tmp_path / "farm", coordinators=1) as farm:
@@ -138,6 +139,7 @@ def test_slices_that_were_listed_are_not_published_again_for_other_frames(tmp_pa
         farm.check(many.volume(series, 0))
 
 
+@pytest.mark.uncached
 def test_whole_segments_keep_their_order_without_a_rebuild(tmp_path):
     series = many.random_series(12 * 17, rows=512)
     again, path = Scan("tests/again", series.settings, series.frames), "/v1/scans/tests/again/report"

@@ -138,6 +138,7 @@ def test_a_long_series_outlasts_faults_and_is_deleted_whole(start_farm):
     eventually(lambda: not blobs_on(farm))
 
 
+@pytest.mark.uncached
 def test_a_cancelled_series_keeps_its_volumes_in_the_archive(start_farm, tmp_path):
     farm = start_farm(archive_dir=tmp_path / "archive")
     begin(farm, series := random_series(EDGE + 30, first_projection=EDGE - 18))
@@ -234,6 +235,7 @@ def test_finishing_and_a_later_frame_never_both_win(farm):
         assert farm.ask("DELETE", scan_path(series.name)).ok
 
 
+@pytest.mark.uncached
 def test_lost_slices_of_a_volume_are_recomputed(start_farm):
     farm = start_farm(stores=2)
     begin(farm, series := random_series(36, max_projections=36))

@@ -90,6 +90,7 @@ def test_a_series_warns_of_missing_projections_beside_missing_flats(farm, client
     assert [text for text in intact if text.startswith("INCOMPLETE")] == status.warnings[1:2]
 
 
+@pytest.mark.uncached
 def test_a_rerun_is_exported_while_its_originals_archive_is_away(start_farm, tmp_path):
     farm = start_farm(archive_dir=(folder := tmp_path / "archive"), workers=1)
     (series := random_series(24, max_projections=24)).frames["projections"][14:17] = 0

@@ -179,6 +179,7 @@ def test_a_group_takes_no_flats_of_another_even_through_the_operators_rerun(farm
         assert problem_code(reply, 403) == "forbidden"
 
 
+@pytest.mark.uncached
 def test_an_archived_lender_is_held_through_a_restart_until_the_rerun_ends(start_farm, tmp_path):
     farm = start_farm(workers=1, archive_dir=tmp_path / "archive")
     farm.run(scan := random_scan())
@@ -212,6 +213,7 @@ def test_reconstruct_sweeps_a_setting_and_writes_every_format(tmp_path, out):
     assert ("left as it is" in slicefarm(*flags, "--sweep", "3").stderr) == (out.suffix != ".npy")
 
 
+@pytest.mark.uncached
 def test_lost_slices_are_recomputed_with_the_lent_flats_for_as_long_as_those_exist(start_farm):
     farm = start_farm()
     settled(farm, scan := random_scan(), lender := random_scan(flats=3, angles=5))

@@ -94,6 +94,7 @@ def assert_holds(new, old):
         assert new == old
 
 
+@pytest.mark.uncached
 def test_released_scans_keep_their_answers_leave_the_ledger_and_can_be_finished_rerun_and_archived(folder, request):
     answers = json.loads((folder / "answers.json").read_text())
     has_manifests = request.node.callspec.params["folder"] > 2  # Most ended scans have then left the ledger.
@@ -138,6 +139,7 @@ def test_released_scans_keep_their_answers_leave_the_ledger_and_can_be_finished_
 
 
 @pytest.mark.parametrize("folder", [2], indirect=True)
+@pytest.mark.uncached
 def test_a_lost_slice_of_a_released_scan_is_recomputed_unrounded(folder):
     told = json.loads((folder / "answers.json").read_text())["g/complete"]
     lost = list(folder.glob(f"store-*/blobs/{told['recipe']['id']}/slices.1.*"))

@@ -61,6 +61,9 @@ Neither lost data or gave a wrong answer. These failures were the simulator's ow
 **A wrong guess** was that a scan in sectors sends them early. It does so only behind a slow link. So the first 40 seeds of wide scans never wrote a draft, and passed.
 A count of calls showed that. Such seeds now state a link of 1 MB/s.
 
+**A series of 8,000 tiny frames was not archived within a minute**, on a disk that takes 8 ms to sync. It looked like a hang, but moved 100 frames a second, since each store synced one file at a time.
+A group's files are now synced eight at a time.
+
 ## What no seed does yet
 
 - Re-runs of a series, events, Zarr, links that expire, and upgrades.

@@ -7,6 +7,7 @@ import re
 import secrets
 import tempfile
 from collections.abc import Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
@@ -17,6 +18,9 @@ from slicefarm.ledger.files import sync_directory, write_synced
 from slicefarm.model.paths import exists, remove_folder
 
 _DRAFT = re.compile("draft-[0-9a-f]+")
+
+_SYNCS_AT_ONCE = 8
+"""Each waits for the disk or the file server, however little is left to write."""
 
 
 class FolderArchive(Archive):
@@ -45,7 +49,7 @@ class FolderArchive(Archive):
             draft.unlink(missing_ok=True)
 
     def put_all(self, contents: Mapping[str, Bytes]) -> dict[str, OSError]:
-        """All are on their way to the disk before the first is synced, so they share most of the wait.
+        """All are on their way to the disk before the first is synced, and several are synced at once.
 
         After any error, the rest are put one by one.
         """
@@ -59,9 +63,11 @@ class FolderArchive(Archive):
                 file.write(content)
                 file.flush()
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)  # It starts the writing.
-            for key, (draft, file) in drafts.items():
+            pool = stack.enter_context(ThreadPoolExecutor(_SYNCS_AT_ONCE))
+            syncs = [pool.submit(os.fsync, file.fileno()) for _, file in drafts.values()]
+            for (key, (draft, file)), sync in zip(drafts.items(), syncs, strict=True):
                 with file:
-                    os.fsync(file.fileno())
+                    sync.result()
                 draft.replace(self._root / key)
                 del left[key]
         return super().put_all(left)

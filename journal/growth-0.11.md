@@ -45,7 +45,7 @@ The two tests that failed CI by chance are [mended, with their kind](steady-test
 |---|---|
 | A minute of 12 nodes in under 10 s of one core | 7.3 to 8.7 s with 12 scans, and **11.8 to 15.9** with 30, on crowded cores |
 | It finds 15 of 20 earlier bugs | **Not tried.** Of five safeguards that its authors took out, it missed the receipts |
-| 10,000 seeds pass | **About 2,000 were run**, on several commits. CI runs 300 |
+| 10,000 seeds pass | **About 2,500 were run**, on several commits. CI runs 300. After the work on speed two of those failed, and both causes are mended |
 | System tests move to it | **None has moved.** New ones use `tests/simulated.py` |
 | CI takes under 20 minutes, and passes three times in a row | It took **25 minutes** at aaf28a06, and passed three times there |
 
@@ -70,8 +70,8 @@ Its first looks were 0.47, 0.57 and 0.48 s against 1.66, 1.71 and 1.73. The old 
 Next, in this order:
 
 1. The closing, which is 0.7 to 1 s of the median worker's tail, and the last worker's second.
-2. A half acquisition's first sums, which are in vain, and its backups.
-3. Phase retrieval, whose later changes have not run at full size.
+2. A half acquisition's backups, for which workers should report their truly unsent bytes, and its late corrections, which alone take the link 10 s.
+3. Phase retrieval and re-runs, whose later changes have not run at full size. No margins pass between workers.
 4. Not run at full size: golden angles, flats last, 1,500 angles, the volume in hand, a small scan beside a large one, and Dask. Golden angles with a given centre, and rows whose late correction fails, keep the exact pass.
 
 ## The CPU
@@ -85,16 +85,17 @@ Half the samples, the narrow kernel and shorter flattening were tried, and lost.
 [One judge of paths](one-judge-of-paths.md) serves the client, the stores, the workers and readers. A store that trickles, loses packets or is cut off costs under 2 s of tail, in one to three runs each.
 [etcd's lead moves](sick-leaders.md) off a slow or deaf member, and a worker that is told to stop finishes what is nearly done. Three members [cannot serve without one](sick-leaders.md#after-a-power-cut-three-members-cannot-do-without-one) after a power cut, and health names the command.
 
-Open: every outside fault three times; a leading coordinator on a lossy machine, with tails of 6 to 8 s; a sick rack; a detector that is 80 ms away; and repeats of up to 7% while all stores stall now and then.
+Open: every outside fault three times; the new faults in CI's real fault runs, which have them only in the simulator; a leading coordinator on a lossy machine, with tails of 6 to 8 s; a sick rack; a detector that is 80 ms away; and repeats of up to 7% while all stores stall now and then.
 
 ## The facility
 
-[The leader's products are fewer](crowd.md#fewer-products): its state machine fell from 0.63 of a core to 0.36. It shakes hands in turn, and `benchmarks.facility` stands for 10 GB/s.
+[The leader's products are fewer](crowd.md#fewer-products): its state machine fell from 0.63 of a core to 0.36. It shakes hands in turn, so a restarted one leads in **3.4 s** and has 1,000 workers in **11.7**, against 3 and 10. `benchmarks.facility` stands for 10 GB/s, but has run at only a fortieth of that.
 An idle leader of 1,000 workers took **0.49** of a core against 0.2. Not begun: a lost rack, fast series, real bytes, crews, and one rule for the queue.
 
 ## Corrections
 
 [Steps](steps.md), beam hardening, sorting, [shifts and lenses](geometry.md) work, and their hard samples score 0.09 to 0.10. Helical scans are not begun.
+They are not in the simulator's general workload, and it was not timed that a scan without them is no slower.
 **With closing flats, a correction puts all computing after the last frame**, so an ordinary scan's scaled tail rises from 1.7 s to between 6.6 and 18.5.
 
 ## The daily work
@@ -120,6 +121,7 @@ An outside script still goes back to 0.9.0, so `KNOWN` begins at 6.
 - An outside tester found eight faults in the new mechanisms, of which seven are fixed. The outside record ran at 4cb667c6, before the last changes and without power cuts, and has not been extended to all promises. `bugs/run fixed` has not run as a whole. Scripts that resume a scan now need an `acquisition`, as in `operator/operator_kit.py`.
 - No outsider has tried to break the judge of paths, etcd's moving lead, the dealing, the changes to the centre's search, or the simulator. The rules for triggers were tuned on the scans that judge them.
 - Several new tests were not seen to fail, and many new tests that start processes ran fewer than 20 times.
-- Changed checks that have had no second reader: those of a camera that ran between the steps and between two files, the comparisons that now give 1e-4, those that went with the layers and the hedges, and the mark in `tests/coordinator/test_room.py`.
+- A reviewer read the checks that changed with the work on speed, and found four kinds weakened. Those are mended, but the mends have had no second reader. Nor have the checks of a camera that ran between the steps and between two files, or the overload test of the paths.
+- The real fault runs always have the workers' cache on, so their re-runs may not read the stores. `test_a_successor_sends_only_what_was_not_saved` failed once at a load of 113, and `checker overload` has not run since the dealing changed.
 - Not run: a restore under load with acquisitions, a hanging disk beside the new receipts, a live bridge of 00e9ef5e after `finalize`, and real files of TOMCAT, 1-ID, BLISS or ESS. No real moving scan has checked the signs of NXtomo's translations.
 - That a seed repeats on another processor was checked only by switching features off.

@@ -104,5 +104,5 @@ The re-run took 10.9 s, and fetched about 1 GB.
 - **The wait for the last frames has halved, and the rest stands.** The median worker still takes 0.7 to 1 s from the centre to its last slice, and the last one a second more.
 - **Rounding bought an ordinary scan no time**, as the design had found. It halves its bytes. The other recipes were not run at 1e-4, so its share of their gain is not known at this size.
 - **Backups still come too late to help.** They begin about 2 s into a tail that ends at 2.6. Beside a full link they still repeated a third of a half acquisition's work.
-- A half acquisition's sums begin again once its centre is known, 7.7 s before the end. Its first sectors have then crossed in vain, and 19 GB were left at the last frame. Its first search is the thing to bring forward.
+- A half acquisition's sums begin again once its centre is known, 7.7 s before the end. 19 GB were left to return at the last frame, of which [its late corrections](one-sum.md) are a large part.
 - Interlaced passes no longer wait for the link, but for their closing, which takes 1.5 s.

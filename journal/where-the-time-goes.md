@@ -106,3 +106,8 @@ The re-run took 10.9 s, and fetched about 1 GB.
 - **Backups still come too late to help.** They begin about 2 s into a tail that ends at 2.6. Beside a full link they still repeated a third of a half acquisition's work.
 - A half acquisition's sums begin again once its centre is known, 7.7 s before the end. 19 GB were left to return at the last frame, of which [its late corrections](one-sum.md) are a large part.
 - Interlaced passes no longer wait for the link, but for their closing, which takes 1.5 s.
+
+## The third question
+
+Flats last, golden angles and 1,500 angles have not run at full size since 0.9.0, nor have phase retrieval's narrower margins and the early search. On one machine the link does not decide how many workers a phase scan gets.
+**Which step holds each of these behind a real link?** The layout is the same, with one run of each.

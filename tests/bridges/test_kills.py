@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 import tifffile
 
-from slicefarm.bridges import buffer, frame_files
+from slicefarm.bridges import bridge, buffer, frame_files
 from slicefarm.bridges.assembly import Frame
 from slicefarm.bridges.bridge import Intake
 from slicefarm.bridges.report import Report
@@ -95,9 +95,21 @@ def test_a_kill_as_a_message_comes_takes_no_earlier_one(farm, bridges, dectris, 
     assert not list(bridges.spool.glob("*/*"))
 
 
-async def test_a_frame_is_spooled_under_the_detectors_number_before_the_protocol_gets_it(tmp_path):
+@pytest.mark.parametrize("message", [b"", b"of a Dectris detector"])
+async def test_a_frame_is_spooled_under_the_detectors_number_before_the_protocol_gets_it(
+    tmp_path, monkeypatch, message
+):
+    """Only a Dectris detector keeps what has not been read, so only its frames are waited for."""
+    monkeypatch.setattr(bridge, "_MOST_BEHIND_S", 600)
+
+    async def hold(opened):
+        serial = (await Intake(opened, Report(), 60).hold(FRAME, 507, message=message)).serial
+        while not message and serial not in opened.buffer.kept:
+            await asyncio.sleep(0.01)
+        assert serial in opened.buffer.kept
+
     with open_spool(tmp_path, 10**6) as opened:
-        await run_together(Intake(opened, Report(), 60).hold(FRAME, 507), opened.buffer.keep_spilling())
+        await run_together(hold(opened), opened.buffer.keep_spilling())
     with open_spool(tmp_path, 10**6) as opened:
         opened.sort_out_strays()
         await opened.write_aside(*opened.state.assembly.aside)

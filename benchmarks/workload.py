@@ -83,6 +83,7 @@ class Workload:
     off_middle: float | None = flag(None, "columns from the detector's middle to the axis (default: 0.8%%)", float)
     turn_deg: float = flag(180.0, "what the angles cover; 360 is a full turn")
     passes: int = flag(1, "take the angles in so many interlaced passes")
+    golden: bool = flag(False, "step by the golden angle")
     seed: int = flag(0, "of the first scan; each later scan has the next")
     flats_last: bool = flag(False, "send the flats after the projections, which gives the cold tail")
     find_center: bool = flag(False, "give no centre")
@@ -120,6 +121,8 @@ class Workload:
             "tolerance": self.tolerance,
             "angles_deg": tuple(self.turn_deg * k / angles for k in order),
         }
+        if self.golden:
+            recipe["angles_deg"] = tuple(k * self.turn_deg * (math.sqrt(5) - 1) / 2 % self.turn_deg for k in order)
         if self.off_middle is not None:
             recipe["center"] = (columns - 1) / 2 + self.off_middle * self.scale
         if self.ordinary:
@@ -171,6 +174,7 @@ class Workload:
             f"{self.settings.frame_bytes * self.fps / 1e6:.0f} MB/s",
             "flats last" if self.flats_last else "ordinary" if self.ordinary else "flats first",
             *[f"{self.turn_deg:g} degrees in {self.passes} passes"] * ((self.turn_deg, self.passes) != (180, 1)),
+            *["golden angles"] * self.golden,
             *[f"corrected for {self.correct}"] * bool(self.correct),
             *[f"phase retrieval with margins of {self.settings.margin_rows} rows"] * bool(self.paganin),
             "slices unrounded" if self.tolerance == 0 else f"slices {rounding}",

@@ -32,6 +32,7 @@ _ORDINARY_VARIANTS = {
     "-full-turn": "--turn-deg 360",
     "-phase": "--paganin 55",
     "-interlaced": "--passes 4",
+    "-half": "--turn-deg 360 --off-middle 900",
     "-few-angles": "--angles 1500 --columns 2448 --rows 1400",
     "-series": _SERIES,
     "-rerun": "--rerun",
@@ -47,6 +48,7 @@ _DASK_VARIANTS = {
 def _cases() -> dict[str, str]:
     cases = {
         "cold": f"{_OURS} --flats-last",
+        "golden": f"{_OURS} --golden",
         "no-center-rerun": f"{_OURS} --find-center --rerun",
         "plain": f"{_OURS} --plain",
         "series": f"{_OURS} {_SERIES}",

@@ -8,6 +8,7 @@ import pprint
 import re
 import tempfile
 from collections.abc import Iterator
+from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
@@ -61,6 +62,7 @@ class Scarce(enum.StrEnum):
 
 Out = Annotated[Path, typer.Option(help="Where histories and logs are kept.")]
 Kinds = Annotated[str, typer.Option(help="The kinds of fault to draw from, separated by commas.")]
+Cache = Annotated[bool, typer.Option(help="Whether workers keep bands. If not, every re-run reads the stores.")]
 Scenario = Annotated[str, typer.Option(metavar="MODULE:FUNCTION", help="What to simulate.")]
 RESULTS = Path("build/checker")
 ALL_KINDS = ",".join(KINDS)
@@ -76,6 +78,7 @@ def campaign(
     jobs: Annotated[int, typer.Option(help="Runs at once. Allow each three cores.")] = 1,
     kinds: Kinds = ALL_KINDS,
     ledger: Ledger = Ledger.any,
+    cache: Cache = True,
     out: Out = RESULTS,
 ) -> None:
     """Run a cluster on this machine under seeded faults, once for each seed."""
@@ -83,7 +86,7 @@ def campaign(
     for kind in () if AT_A_FACILITY.keys() >= {*kinds.split(",")} else kinds.split(","):
         if reason := why_impossible(kind) if kind in known else unknown:
             raise typer.BadParameter(f"Leave out {kind!r}: {reason}.", param_hint="--kinds")
-    tally = run_campaign(range(first_seed, first_seed + runs), kinds.split(","), out, jobs, ledger.is_etcd)
+    tally = run_campaign(range(first_seed, first_seed + runs), kinds.split(","), out, jobs, ledger.is_etcd, cache)
     typer.echo(tally)
     raise typer.Exit(bool(tally.broken))
 
@@ -185,9 +188,11 @@ def lab(
     out: Out = RESULTS,
     private: bool = False,
     series: bool = False,
+    cache: Cache = True,
 ) -> None:
     """One run of a campaign, which starts it in namespaces of its own."""
     plan = draw_plan(seed, kinds.split(","), ledger.is_etcd)
+    plan = plan if cache else replace(plan, layout=replace(plan.layout, cache_mb=0))
     with _recording(out) as history:
         (out / "plan.txt").write_text(pprint.pformat([plan, *plan.in_parts, *plan.at_a_facility], width=160))
         run_loop(

@@ -24,7 +24,7 @@ LEDGER_FLAGS = {None: [], True: ["--ledger", "etcd"], False: ["--ledger", "sqlit
 
 
 def run_seed(
-    seed: int, kinds: list[str], out: Path, etcd: bool | None = None, series: bool = False
+    seed: int, kinds: list[str], out: Path, etcd: bool | None = None, series: bool = False, cache: bool = True
 ) -> tuple[History, Verdict]:
     """Leaves the history, the plan, every node's log and the whole verdict in `out`, which must be empty."""
     out.mkdir(parents=True, exist_ok=True)
@@ -40,7 +40,7 @@ def run_seed(
             "--seed",
             str(seed),
         ]
-        command += ["--kinds", ",".join(kinds), *["--series"] * series]
+        command += ["--kinds", ",".join(kinds), *["--series"] * series, *["--no-cache"] * (not cache)]
         command += ["--out", str(out.resolve()), "--scratch", scratch, *LEDGER_FLAGS[etcd]]
         command = [*PRIVATE, *command, "--private"] if private else command
         code = subprocess.run(command, stdout=log, stderr=log, cwd=Path(__file__).parent.parent).returncode
@@ -128,14 +128,14 @@ def _covered(history: History) -> dict[str, int]:
     } | {f"`{code}`": answers[code] for code in _RARE_ANSWERS}
 
 
-def run_campaign(seeds: range, kinds: list[str], out: Path, jobs: int, etcd: bool | None) -> Tally:
+def run_campaign(seeds: range, kinds: list[str], out: Path, jobs: int, etcd: bool | None, cache: bool = True) -> Tally:
     """Keeps a folder in `out` for each run that failed. No later run of its seed touches it."""
     tally = Tally()
     out.mkdir(parents=True, exist_ok=True)
 
     def run_apart(seed: int) -> tuple[Path, History, Verdict]:
         folder = Path(tempfile.mkdtemp(prefix=f"seed-{seed}-", dir=out))
-        return folder, *run_seed(seed, kinds, folder, etcd)
+        return folder, *run_seed(seed, kinds, folder, etcd, cache=cache)
 
     with ThreadPoolExecutor(jobs) as pool:
         runs = {pool.submit(run_apart, seed): seed for seed in seeds}

@@ -218,6 +218,7 @@ class Cluster(Inspected):
             "archive_dir": str(self.archive.data_dir),
             "workers": {"cores": 1, "memory_mb": 1000} | ({"gups": layout.gups} if layout.gups else {}),
         } | ({"task_rows": layout.task_rows} if layout.task_rows else {})
+        config["workers"] |= {} if layout.cache_mb is None else {"cache_mb": layout.cache_mb}
         config |= {"tls": True} if layout.tls else {}
         for index, process in enumerate(self.processes):
             node, port = process.node, FIRST_PORT + index * PORTS_PER_NODE

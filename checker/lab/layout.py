@@ -35,7 +35,7 @@ class Layout:
     tls: bool = False
     """On loopback too. Machines with addresses of their own always use it."""
     cache_mb: float | None = field(default=None, repr=False)
-    """Only in the simulator."""
+    """For each worker's kept bands. Left out of the text, which seeds other choices."""
     in_racks: bool = field(default=False, repr=False)
     """A facility: seven stores in three racks, and two spare nodes. Left out of the text, which seeds other choices."""
     in_two_racks: bool = field(default=False, repr=False)

@@ -1,5 +1,7 @@
 """A short fixed set of fault runs with real processes. `python -m checker campaign` runs many more."""
 
+import tomllib
+
 import pytest
 
 from checker.campaign import evidence, run_seed
@@ -23,6 +25,8 @@ RUNS = [
     (0, "bad_sector", False),
     (3, "flip_lines,ready", False),
 ]
+UNCACHED = [run for run in RUNS if run[1] in ("empty,old,flip", "partition,one_way,power", "unmount,last_copy")]
+"""These hurt the stores, or the paths to them. Re-runs would hardly notice, with the frames that workers keep."""
 
 
 def possible(kinds):
@@ -37,6 +41,14 @@ def test_faults_break_no_promise(seed, kinds, etcd, tmp_path):
     history, verdict = run_seed(seed, possible(kinds), tmp_path / "run", etcd)
     assert not verdict, f"The history and the logs are in {tmp_path / 'run'}\n{evidence(history, verdict)}"
     assert {fault.kind for fault in history.all(Fault)} == set(kinds.split(","))
+
+
+@pytest.mark.parametrize(("seed", "kinds", "etcd"), UNCACHED)
+def test_faults_break_no_promise_when_reruns_must_read_the_stores(seed, kinds, etcd, tmp_path):
+    history, verdict = run_seed(seed, possible(kinds), tmp_path / "run", etcd, cache=False)
+    assert not verdict, f"The history and the logs are in {tmp_path / 'run'}\n{evidence(history, verdict)}"
+    assert {fault.kind for fault in history.all(Fault)} == set(kinds.split(","))
+    assert tomllib.loads((tmp_path / "run/config.toml").read_text())["workers"]["cache_mb"] == 0
 
 
 def test_faults_amid_sectors_break_no_promise(tmp_path):

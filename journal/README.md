@@ -149,7 +149,7 @@ describe it as it is.
 - [connector-leads](connector-leads.md): Leads on the connectors.
 - [spool-drafts](spool-drafts.md): Letting a bridge's frames outlast a kill.
 - [spooling-first](spooling-first.md): Letting sending give way to a bridge's drafts.
-- [ignored-triggers](ignored-triggers.md): Trusting a camera's counters, and letting time stamps warn.
+- [ignored-triggers](ignored-triggers.md): Telling an ignored trigger from a stall or a coarse clock.
 - [bridges](bridges.md): Giving a streamed frame its place, and holding it.
 - [marked-frames](marked-frames.md): Why neither timing nor brightness decides what a streamed frame is.
 - [viewers](viewers.md): Serving any part of a volume, whose slices decode only whole.

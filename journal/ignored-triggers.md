@@ -1,4 +1,4 @@
-# Trusting a camera's counters, and letting time stamps warn
+# Telling an ignored trigger from a stall or a coarse clock
 
 **Problem.** Two estimators, of 390 lines, held a fly scan's frames back until their time stamps proved them. Each fix of one case had broken another
 ([first](bugs/bridges/pva-ignored-trigger.md), [last](bugs/bridges/ignored-trigger-with-no-doubt.md)). A clock that ticks just over once a frame still cost a sound scan the rest of its frames,
@@ -73,5 +73,28 @@ All those turned final with wrong angles, which 0.10.0 had prevented. Three chan
 **What failed.** With no bound on the step, an IOC's burst at the start passed for a quick beat and its end for a jump. On a clock of 2.37 ticks a frame the plain step stopped sound scans, so it needs 2.5.
 A line through few frames, or through a stall, made lasting jumps look made up.
 
-**What stays weaker than in 0.10.0.** A period of just one tick cannot be mended: a sound scan that is 0.3% slower gives the same stamps, and 0.10.0 stopped both. Some triggers next to a stall, on a coarse clock,
-or in the last frames of scattered stamps are missed too. Judging the plain step's scatter on its nearest frames alone caught more of the last kind, and stopped a sound scan.
+**What was still weaker than in 0.10.0.** A period of just one tick, and some triggers next to a stall, on a coarse clock,
+or in the last frames of scattered stamps. Judging the plain step's scatter on its nearest frames alone caught more of the last kind, and stopped a sound scan.
+
+## No slot after a jump, again
+
+Withholding only the last projection left frames stored under wrong angles, and a re-run with `--incomplete` alone made slices of them. A period of one tick was let through altogether. Both were steps back from 0.10.0.
+
+- Every fly scan now holds its frames as a series did, and sets aside all that follow a jump. That removed the withheld projection and its advice.
+- At one tick a frame, a skip counts as an ignored trigger unless the scan has had three by 256 frames later. With four, 13 of 40 sound scans at 1.02 ticks a frame stopped, as in 0.10.0. With three none does.
+  A sound scan that skips only once or twice is stopped, and three separate ignored triggers at exactly one tick are only named. The stamps cannot tell those apart.
+- Stamps that gain more than they lost show a drift, and no catching up. A stall that settles a whole period late hid an ignored trigger.
+
+These are stopped scans of 40, for 0.10.0 and now. The rules were tuned on them too.
+
+| Stamps | Sound | Ignored in the first 8 | In the middle | In the last 8 |
+|---|---|---|---|---|
+| Scatter 0.5 | 0, 0 | 7, 12 | 40, 40 | 33, 29 |
+| One stall | 0, 0 | 39, 38 | 39, 37 | 40, 40 |
+| A stall made up slowly | 19, 1 | 40, 40 | 40, 40 | 40, 40 |
+| The same with a scatter of 0.2 | 17, 3 | 40, 39 | 40, 38 | 39, 40 |
+| 1.02 ticks a frame | 13, 0 | 1, 3 | 11, 1 | 13, 0 |
+| 1.6 ticks a frame | 0, 0 | 0, 0 | 7, 0 | 6, 0 |
+| 5.3 ticks a frame | 0, 0 | 36, 39 | 40, 40 | 40, 40 |
+
+The expected failure that is left, a trigger ignored two frames before the end of stamps that scatter over half a period, is no step back: 0.10.0 stopped 2 of its 10 scans, and 3 are stopped now.

@@ -1,4 +1,4 @@
-"""A pvAccess frame gets a slot where its number puts it. Time stamps sort frames, and show ignored triggers."""
+"""A pvAccess frame gets a slot only where both its number and its time put it."""
 
 import itertools
 import math
@@ -9,10 +9,7 @@ import numpy as np
 import pytest
 
 from benchmarks.live_detectors import LOCATIONS, nt_array
-from slicefarm.bridges.assembly import WITHHELD
 from slicefarm.bridges.pva.order import Arrival, ReorderBuffer
-from slicefarm.bridges.report import Report
-from slicefarm.client import ScanSettings
 from tests.bridges.beamline import ALL, MODE, Beamline, projections
 from tests.bridges.rig import new_scan
 from tests.bridges.test_pva_bridge import PLAN, connect, searches_only_loopback
@@ -100,37 +97,31 @@ def fly(delays, ignored=(), lost=(), **camera):
 
 
 def named(beamline):
-    """The projection that the log first names as late. The scan lacks none but its last, and the exit status is 3."""
-    assert beamline.stop()[0] in ([], projections(beamline.plan.angles - 1)) and beamline.reports_loss
+    """The projection that the log first names as late. The exit status is 3."""
+    assert not beamline.stop()[0] or stalls_for(beamline)
+    assert beamline.reports_loss
     return int(re.search(r"late from about projection (\d+) on", beamline.log)[1])
 
 
 def stalls_for(beamline):
-    """The first projection with a wrong angle, of a scan that lacks its last one so that it cannot turn final."""
-    assert beamline.stop() == {0: projections(beamline.plan.angles - 1)} and beamline.reports_loss
-    return int(re.search(r"ignored a trigger, .* From projection (\d+) on", beamline.log)[1])
+    """The first projection that is set aside for an ignored trigger. No later one has a slot either."""
+    first = (lacking := beamline.stop())[0][0][1]
+    assert lacking == {0: projections(*range(first, beamline.plan.angles))} and beamline.reports_loss
+    assert "show that the camera ignored a trigger" in beamline.log
+    return first
 
 
 @any_camera
 @pytest.mark.parametrize("ignored", [[20], [50], [50, 50, 50], [92]])
-def test_a_scan_with_an_ignored_trigger_keeps_its_frames_but_does_not_turn_final(attributes, restart_at, ignored):
+def test_projections_after_an_ignored_trigger_get_no_slot(attributes, restart_at, ignored):
     for seed in range(10):
         draw, camera = random.Random(seed), {"attributes": attributes, "restart_at": restart_at}
-        beamline = fly([draw.uniform(0, 0.08) for _ in range(100)], ignored, **camera)
-        assert stalls_for(beamline) == ignored[0] and f"add {len(ignored)} x the step" in beamline.log
+        assert stalls_for(fly([draw.uniform(0, 0.08) for _ in range(100)], ignored, **camera)) == ignored[0]
 
 
-def test_the_rerun_that_is_advised_after_an_ignored_trigger_asks_for_angles(caplog):
-    (beamline := fly([0] * 100, [50])).stop()
-    (scan,) = beamline.assembly.scans
-    scan.settings = ScanSettings(rows=2, columns=4, flats=3, angles_deg=scan.geometry.angles_deg)
-    Report().delivered(scan)
-    assert caplog.text.strip().endswith("--incomplete --angles FILE")
-
-
-def test_so_does_that_of_a_scan_which_the_ignored_trigger_left_short():
+def test_nor_do_those_of_a_scan_which_the_ignored_trigger_left_short():
     (beamline := Beamline(variables=FLY)).scan(abort_at=99, steps_s=[0.02] * 60 + [0.04] + [0.02] * 38)
-    assert named(beamline) == 60 and list(beamline.assembly.scans[0].lost) == [WITHHELD]
+    assert beamline.stop()[0][:40] == projections(*range(60, 100)) and "ignored a trigger" in beamline.log
 
 
 def series_with(steps_s):
@@ -224,7 +215,7 @@ def test_an_overtaken_frame_hides_no_ignored_trigger(late):
     shots.insert(late + 20, shots.pop(late))
     for shot in shots:
         beamline.sequencer.take(shot)
-    assert stalls_for(beamline) == 60 + (late == 60)
+    assert stalls_for(beamline) == 60
 
 
 @pytest.mark.parametrize("comes_back", [False, True])
@@ -290,7 +281,9 @@ def test_scattered_stamps_hide_no_ignored_trigger():
 
 
 def test_nor_do_stamps_that_scatter_over_most_of_a_period():
-    assert stalls_for(fly(np.random.default_rng(0).uniform(0, 0.9, 100), ignored=[50])) == 50
+    (beamline := fly(np.random.default_rng(0).uniform(0, 0.9, 100), ignored=[50])).stop()
+    slots = {index for scan in beamline.assembly.scans for kind, index, _ in scan.unsaved() if kind == "projections"}
+    assert slots == set(range(50))
 
 
 @pytest.mark.parametrize(("ripple", "cycle", "late"), [(0.1, 40, 0.2), (0.05, 50, 0.08), (0.1, 100, 0.08)])
@@ -372,9 +365,28 @@ def test_a_coarse_clock_costs_no_frame_and_hides_no_ignored_trigger(tick_s, tick
         assert not take(300, phase)[0] and take(40 + 37 * phase, phase)[1]
 
 
-@pytest.mark.parametrize("period_s", [0.0156, 0.01, 0.002])
+@pytest.mark.parametrize("period_s", [0.0156, 1 / 64, 0.01, 0.002, 0.001])
 @pytest.mark.parametrize("late", [0, 0.45])
 def test_a_steady_period_of_one_tick_hides_no_ignored_trigger(period_s, late):
     beamline = Beamline("None", "None", variables=FLY | {"NumAngles": 300})
     beamline.scan(steps_s=[period_s * (1 + {20: late, 21: -late, 150: 1}.get(index, 0)) for index in range(300)])
     assert stalls_for(beamline) == 150
+
+
+@pytest.mark.parametrize("ignored", [[10], [300], [300, 310], [300, 500, 600], [790]])
+def test_a_few_skipped_ticks_in_a_long_scan_are_taken_for_ignored_triggers(ignored):
+    beamline = Beamline("None", "None", variables=FLY | {"NumAngles": 800})
+    beamline.scan(steps_s=[0.001 * (1 + (index in ignored)) for index in range(800)])
+    assert stalls_for(beamline) == ignored[0]
+
+
+def test_a_stage_that_gains_speed_under_a_coarse_clock_does_not_make_up_for_an_ignored_trigger():
+    for ignored in range(20, 180, 5):
+        triggers = np.arange(-1, 200) + (np.arange(-1, 200) >= ignored)
+        beamline = Beamline("None", "None", variables=FLY | {"NumAngles": 200})
+        beamline.scan(steps_s=(np.diff(np.floor(5.3 * (triggers + 0.7 * np.sin(triggers / 24)))) / 64).tolist())
+        assert stalls_for(beamline) == ignored
+
+
+def test_nor_does_a_stall_that_begins_with_it_and_is_made_up():
+    assert stalls_for(fly([(index >= 20) * max(0, 2 - 0.1 * (index - 20)) for index in range(100)], [20])) == 20

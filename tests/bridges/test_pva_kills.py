@@ -81,10 +81,11 @@ def test_a_projection_that_carries_on_a_proved_acquisition_has_its_place():
         (36, 6, {}),
         (99, 70, {}),
         (36, 7, {"reconnected": True}),
+        (36, 7, {"stamp_s": 1e6}),
         (36, 7, {"stamp_s": 1e6, "window": 50}),
         (36, 7, {"attributes": MODE}),
     ],
-    ids=["after a gap", "the last", "after a break", "after a lag in a series", "with no counter"],
+    ids=["after a gap", "the last", "after a break", "after a lag", "after a lag in a series", "with no counter"],
 )
 def test_any_doubt_leaves_a_frame_without_one(index, steps, changes):
     assert foreseen(index, steps, **changes) is None

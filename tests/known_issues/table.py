@@ -23,8 +23,7 @@ OPEN_BUGS = {
         Plain("test_spoilt_scans.py::test_shuffled_frames_of_a_faint_wide_sample_are_a_finding"),
     ],
     "An ignored trigger can leave wrong angles": [
-        Plain("test_triggers.py::test_an_ignored_trigger_stalls_a_scan_whose_period_is_one_tick_of_a_coarse_clock"),
-        Plain("test_triggers.py::test_one_at_the_end_of_scattered_stamps_stalls_its_scan"),
+        Plain("test_triggers.py::test_an_ignored_trigger_at_the_end_of_scattered_stamps_stalls_its_scan"),
     ],
     "Publications can get other numbers": [
         Plain("test_copies.py::test_publications_keep_their_numbers_if_the_ledger_is_lost_while_no_store_can_write"),

@@ -73,6 +73,12 @@ def shift_on_slow_stores():
     return figures
 
 
+def test_a_killed_pva_bridge_keeps_and_places_the_frames_that_had_arrived(shared, monkeypatch, request):
+    """A fixed bug's script. It needs free cores, or frames that are still on their way count as lost."""
+    monkeypatch.setenv("PATH", str(request.config.rootpath / ".tools/bin"), prepend=":")
+    run(shared / "bugs/detectors/killed_pva_bridge_loses_frames.py")
+
+
 @by_chance
 def test_memory_open_files_and_tails_stay_level_through_a_long_day(tmp_path):
     broken = broken_promises(tmp_path, "day", "--periods", "42")

@@ -16,7 +16,6 @@ from slicefarm.model.scan import FRAME_KINDS, MAX_REFERENCE_FRAMES, FrameKind, S
 from slicefarm.model.selection import runs_of
 
 NEVER_CAME, NOT_HELD, DAMAGED = "never came", "could not be held", "came damaged"
-WITHHELD = "are missing, since the camera ignored a trigger"
 UNHEARD = "Nothing has come since the connection to the detector was lost. Any frames that it took meanwhile are lost."
 _SETTLE_EVERY = 256
 SPARED = 1 << 40

@@ -5,7 +5,7 @@ import shlex
 from collections import Counter
 from collections.abc import Iterable, Mapping
 
-from slicefarm.bridges.assembly import WITHHELD, LiveScan, Remark, ranges
+from slicefarm.bridges.assembly import LiveScan, Remark, ranges
 from slicefarm.bridges.buffer import Fate
 from slicefarm.model.scan import FRAME_KINDS, FrameKind
 
@@ -62,7 +62,7 @@ class Report:
             return
         rerun = shlex.join(["slicefarm", "rerun", scan.name, f"{scan.name.partition('/')[2]}-incomplete"])
         advice = f"The scan will stall on the cluster. Once it has, reconstruct it from the rest with: {rerun}"
-        advice += " --incomplete" + " --angles FILE" * (WITHHELD in lost)
+        advice += " --incomplete"
         if lacking := [kind for kind in FRAME_KINDS[:2] if _lacks_all(scan, kind)]:
             advice = f"It has no {lacking[0]}, so take another scan's with: {rerun} --incomplete --flats-from SCAN"
         elif scan.settings.is_series:

@@ -26,8 +26,6 @@ class Acquisition:
         """Where it begins if the ids count nothing but scans. That is believed if it also ends where it then would."""
         self._has_jumped, self._step_s = False, 0.0
         self.beat = Beat(first.plan.is_triggered)
-        self.keeps_the_beat = False
-        """No frame is given that may follow an ignored trigger. A series needs that, as it turns final bit by bit."""
 
     @property
     def end(self) -> int:
@@ -62,13 +60,13 @@ class Acquisition:
         return fits
 
     def sure_index(self, new: Arrival, steps: int) -> int | None:
-        """Of a frame so many after the last one, if its id and its count both say so. The very last has none."""
+        """Of a frame so many after the last one, if its id, count and stamp all say so. The very last has none."""
         last, count = self.last, self.last.marks.count
         if self.origin is None or self.waiting or count is None or last.position + steps >= self.end - 1:
             return None
         due = dataclasses.replace(last.marks, count=count + steps), steps, False
         is_due = (new.marks, id_step(last.frame.number, new.frame.number), new.reconnected) == due
-        may_lag = self.keeps_the_beat and self.beat.would_be_long(last.position + steps, new.stamp_s)
+        may_lag = self.first.plan.is_triggered and self.beat.would_be_long(last.position + steps, new.stamp_s)
         return last.position + steps - self.origin if is_due and not (may_lag or self.beat.found) else None
 
     def proved(self) -> list[Tick]:
@@ -78,7 +76,7 @@ class Acquisition:
         return self._give()
 
     def lagging(self) -> list[Tick]:
-        """The frames of a series that follow an ignored trigger. Each is returned once."""
+        """The frames that follow an ignored trigger. Each is returned once."""
         count = self._in_beat() if self.beat.found else len(self.waiting)
         lagging, self.waiting = self.waiting[count:], self.waiting[:count]
         return lagging
@@ -103,7 +101,7 @@ class Acquisition:
 
     def _in_beat(self) -> int:
         """How many of the waiting frames need not wait for the beat."""
-        if not self.keeps_the_beat or (end := self.beat.unproved_from) is None:
+        if not self.first.plan.is_triggered or (end := self.beat.unproved_from) is None:
             return len(self.waiting)
         return bisect.bisect_left(self.waiting, end, key=lambda tick: tick.position)
 

@@ -1,4 +1,4 @@
-"""What the time stamps of a fly scan say about ignored triggers. They never give or change a frame's place. Pure.
+"""What the time stamps of a fly scan say about ignored triggers. They can only deny a frame its place. Pure.
 
 A camera that is busy ignores a trigger. Its ids and its counter then have no gap, but every later frame is a period
 late. So at each long interval, a smooth curve with one step is fitted to the stamps on both sides of it. A busy IOC
@@ -7,7 +7,7 @@ makes stamps late too, but they catch up. A stage that speeds up or brakes chang
 
 import itertools
 import statistics
-from collections import deque
+from collections import Counter, deque
 
 import numpy as np
 from numpy.typing import NDArray
@@ -32,6 +32,9 @@ _STEEPEST = 1.6
 _LONGEST_TICK_S = 1 / 59
 """No computer's clock is coarser."""
 _USUAL_TICKS_S = 1 / 64, 0.001
+_STRAYS, _PATIENCE = 2, 256
+"""At one tick a frame, a skipped tick looks just like an ignored trigger. It is taken for one unless, within so many
+frames, the scan has had more than two intervals of no tick or two."""
 _MOVING_S, _SETTLING_S = 0.25, 0.02
 
 
@@ -44,42 +47,60 @@ class Beat:
         self._latest_period_s, self._added = 0.0, 0
         self._suspects = deque[int]()
         """The positions after the long intervals that have yet to be judged."""
+        self._strays = Counter[float]()
+        """For each usual tick, the intervals so far that were just one more or less than a tick a frame."""
+        self._skip: int | None = None
+        """What will be found, unless the clock turns out to be coarse."""
         self.doubted: int | None = None
         """The position after the first interval that may hide an ignored trigger."""
-        self.found: tuple[int, int] | None = None
-        """That after the first which nothing ordinary explains, and by how many periods the stamps then fall behind."""
+        self.found: int | None = None
+        """That after the first which nothing ordinary explains."""
 
     def add(self, position: int, stamp_s: float) -> None:
+        if self._stamps:
+            self._count_stray(position - self._stamps[-1][0], stamp_s - self._stamps[-1][1])
         self._stamps.append((position, stamp_s))
         if self._added and self._added % _SIDES[0] == 0:
             self._latest_period_s = _period_s(list(self._stamps)[-_SIDES[2] :])
         self._added += 1
         if self._added > 1:
-            self._suspects.append(position)
+            self._suspects.append(self._after(-2))
         if self._added > _SIDES[0]:
             for at in range(-_SIDES[0] if self._added == _SIDES[0] + 1 else -1, 0):
                 if not _is_long(self._stamps[at - 1], self._stamps[at], self._latest_period_s):
-                    self._suspects.remove(self._stamps[at][0])
+                    self._suspects.remove(self._after(at - 1))
         self._judge(len(self._stamps) - _AROUND)
+        if self._skip and position >= self._skip + _PATIENCE:
+            self.found, self._skip = self._skip, None
 
     def finish(self) -> None:
         for at in range(len(self._stamps))[1 - _AROUND :]:
             self._judge(at)
         self._suspects.clear()
+        self.found, self._skip = self._skip or self.found, None
 
     @property
     def unproved_from(self) -> int | None:
         """The first position that follows an ignored trigger, or may yet be found to."""
-        return self.found[0] if self.found else self._suspects[0] if self._suspects else None
+        return self._skip or self.found or next(iter(self._suspects), None)
 
     def would_be_long(self, position: int, stamp_s: float) -> bool:
         return _is_long(self._stamps[-1], (position, stamp_s), self._latest_period_s)
+
+    def _after(self, at: int) -> int:
+        """The next position. Its frame may have been overtaken, and is then no surer than the later ones."""
+        return self._stamps[at][0] + 1
+
+    def _count_stray(self, frames: int, interval_s: float) -> None:
+        self._strays.update(it for it in _USUAL_TICKS_S if abs(abs(interval_s / it - frames) - 1) < 0.05)
+        if self._strays[_usual_tick_s(self._period_s)] > _STRAYS:
+            self._skip = None
 
     def _judge(self, at: int) -> None:
         """The interval before that frame."""
         if at >= 1 and self._suspects and self._suspects[0] <= self._stamps[at][0]:
             self._suspects.popleft()
-        if at < 1 or self.found or len(self._stamps) <= _SIDES[0]:
+        if at < 1 or self.found or self._skip or len(self._stamps) <= _SIDES[0]:
             return
         if self._count % _SIDES[0] == 0:
             self._period_s = _period_s(list(itertools.islice(self._stamps, max(at, _SIDES[1])))[-_SIDES[2] :])
@@ -91,7 +112,10 @@ class Beat:
         intervals_s = np.diff(stamps_s) / np.diff(positions)
         if _stops_for_each(intervals_s) or _is_a_ramp(intervals_s[max(at - 3, 0) : at + 2]):
             return
-        if self._period_s <= 0 or (tick := _tick(np.diff(stamps_s) / self._period_s, self._period_s)) > 0.5:
+        tick_s = _usual_tick_s(self._period_s)
+        may_skip = tick_s > 0 and _tick(np.diff(stamps_s) / tick_s, tick_s, strays=0) > 0
+        is_blind = self._period_s <= 0 or (may_skip and (self._strays[tick_s] > _STRAYS or not self._is_triggered))
+        if is_blind or (tick := _tick(np.diff(stamps_s) / self._period_s, self._period_s)) > 0.5:
             self.doubted = self.doubted or (position if self._is_triggered else None)
             return
         usual_s = np.quantile(intervals_s, 0.3)
@@ -112,14 +136,17 @@ class Beat:
         if is_amid and has_lasted and is_sudden and error < _EVEN and abs(step - whole) < 3 * error + 0.1:
             # Scatter can stretch an interval just before the true one.
             _, best = min((_fit(positions - positions[i], lags, i, _SIDES[0]), i) for i in range(at, at + 3))
-            self.found = self._stamps[best][0], whole
+            self.found = self._after(best - 1)
         elif tick < 0.4 and (plain := max(_plain_step(positions, stamps_s, at, side) for side in (3, _SIDES[0]))):
             # Few frames show the old beat too roughly for a gain to count, unless it leads right back there.
             is_made_up = any(lag < plain - 0.5 if at >= _SIDES[2] else abs(lag) < 2 * _EVEN for lag in left)
-            self.found = None if is_made_up else (position, plain)
+            has_settled = len(left) > 1 and all(abs(lag - max(round(left[0]), 1)) < _EXACT for lag in left)
+            self.found = None if is_made_up and not has_settled else self._after(at - 1)
         errors = 3 if step < 0.5 else 10  # A quick ripple biases the fit.
         if self.found or abs(step - whole) < errors * error + tick + 0.1:
             self.doubted = self.doubted or position
+        if may_skip:
+            self._skip, self.found = self.found, None
 
 
 def _is_long(before: tuple[int, float], after: tuple[int, float], period_s: float) -> bool:
@@ -163,14 +190,18 @@ def _is_a_ramp(intervals_s: _Values) -> bool:
     return any(all(0.95 * a < b < _STEEPEST * a for a, b in itertools.pairwise(some)) for some in both_ways)
 
 
-def _tick(gaps: _Values, period_s: float) -> float:
-    """That of a coarse clock, in periods as the gaps are. It is 0 for a fine one."""
+def _usual_tick_s(period_s: float) -> float:
+    """That which lasts just one period, or 0."""
+    return next((tick_s for tick_s in _USUAL_TICKS_S if abs(period_s / tick_s - 1) < 1e-3), 0)
+
+
+def _tick(gaps: _Values, period_s: float, strays: int = 3) -> float:
+    """That of a coarse clock, in periods as the gaps are. It is 0 for a fine one, or with too few `strays`."""
     steps = np.diff(np.sort([0, *gaps]))
     tick = steps[steps > 0.01].min(initial=_LONGEST_TICK_S / period_s)
     is_coarse = tick < _LONGEST_TICK_S / period_s and np.all(abs(gaps / tick - (gaps / tick).round()) < 0.05)
-    is_usual = any(abs(tick * period_s / tick_s - 1) < 1e-3 for tick_s in _USUAL_TICKS_S)
-    is_steady = np.sum((gaps / tick).round() != 1) <= 3  # A period of one tick is far likelier to be the triggers' own.
-    return float(tick) if is_coarse and (is_usual or not is_steady) else 0
+    is_steady = np.sum((gaps / tick).round() != 1) <= strays  # One tick is then far likelier the triggers' own period.
+    return float(tick) if is_coarse and not is_steady else 0
 
 
 def _lags_that_are_left(positions: _Values, lags: _Values) -> list[float]:
@@ -184,7 +215,8 @@ def _lags_that_are_left(positions: _Values, lags: _Values) -> list[float]:
     if before.std() > max(np.diff(before).std(), 1e-3):  # The speed drifts, which can make up for a lag.
         return []
     stretches = np.array_split(latest, max(len(latest) // _SIDES[1], 1))
-    return [np.quantile(some, 0.25) - np.quantile(before, 0.25) for some in stretches]
+    left = [np.quantile(some, 0.25) - np.quantile(before, 0.25) for some in stretches]
+    return left if left[-1] > -0.5 else []  # Only a drift gains more than was lost.
 
 
 def _fit(positions: _Values, lags: _Values, at: int, side: int) -> tuple[float, float]:

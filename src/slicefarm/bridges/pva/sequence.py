@@ -12,7 +12,7 @@ Nothing is carried from one of tomoscan's runs into the next.
 
 from dataclasses import dataclass, replace
 
-from slicefarm.bridges.assembly import UNHEARD, WITHHELD, Assembly, Frame, Geometry, References
+from slicefarm.bridges.assembly import UNHEARD, Assembly, Frame, Geometry, References
 from slicefarm.bridges.pva.acquisition import Acquisition
 from slicefarm.bridges.pva.leftovers import Leftovers
 from slicefarm.bridges.pva.numbering import Numbering, Shot, Tick
@@ -26,11 +26,7 @@ _MAY_LAG = (
     "The time stamps may be whole periods late from about projection {} on. If the camera ignored a trigger of a fly "
     "scan, those projections have wrong angles. Then re-run it with --angles."
 )
-_LAGGING = (
-    "the time stamps show that the camera ignored a trigger, and the scan must not turn final with wrong angles. From "
-    "projection {} on, add {} x the step to each angle"
-)
-_ENDS_A_SERIES = "the time stamps show that the camera ignored a trigger, so later volumes would have wrong angles"
+_LAGGING = "their time stamps show that the camera ignored a trigger, so their angles are not certain"
 _MAY_BE_TURNED = (
     "The uniqueId skips {} before the first projection, and NumImagesCounter does not. If the driver discarded "
     "projections there, the slices are turned by as many steps."
@@ -242,7 +238,6 @@ class Sequencer:
         if plan.angles > MAX_ANGLES and not self._is_series(plan):
             return f"a scan has {MAX_ANGLES} projections at most. For a series, give --window"
         acquisition = Acquisition(kind, tick, plan.angles, self.numbering)
-        acquisition.keeps_the_beat = plan.is_triggered and self._is_series(plan)
         if not (tick.starts or tick.opens_run):
             return self._misfit(acquisition) or "the bridge did not see their scan begin, or had given it up"
         is_described = marks.count is not None and marks.length is not None
@@ -322,15 +317,8 @@ class Sequencer:
             order = [*plan.before, "projections"]
             if following.marks.kind in order[order.index(kind) + 1 :]:
                 doubt = "they could end one scan or begin the next. Give --tomoscan"
-        proved, spared = [] if doubt else acquisition.finish(), []
-        found = None if acquisition.keeps_the_beat else acquisition.beat.found
-        if found and acquisition.is_full:
-            proved, spared = proved[:-1], proved[-1:]  # So the scan stalls, with all else saved for a re-run.
-        self._place(acquisition, proved)
+        self._place(acquisition, [] if doubt else acquisition.finish())
         self._report_lag(acquisition)
-        if found and not doubt and self._scan and acquisition.origin is not None and self._assembly.open:
-            self._assembly.open.lose(WITHHELD, kind, plan.angles - 1)
-            self._leftovers.set_aside(spared, _LAGGING.format(found[0] - acquisition.origin, found[1]))
         advice = f". {_ADD_COUNTER}" if acquisition.first.marks.count is None else ""
         self._set_aside(acquisition.waiting, doubt or f"nothing proves which {kind} they are{advice}")
         if kind == "projections":
@@ -345,7 +333,7 @@ class Sequencer:
                 self._end_scan()
 
     def _report_lag(self, projections: Acquisition) -> None:
-        self._leftovers.set_aside(projections.lagging(), _ENDS_A_SERIES)
+        self._leftovers.set_aside(projections.lagging(), _LAGGING)
         scan, position = self._scan, projections.beat.doubted
         if scan and not scan.may_lag and position is not None and projections.origin is not None:
             scan.may_lag = True

@@ -48,11 +48,30 @@ A sender that kept URLs from before the restore can still bind it first, at a st
 ## Commands
 
 `submit`, `watch` and `simulate` use the digest of the first projection that is not blank, since blanks, flats and darks are often shared. A finished file adds [a digest of all its frames](bugs/clients/files-that-differ-in-the-middle.md), and no other sender takes that name. `submit` still compares every saved frame, because a follower or another program may have begun the scan.
-If those include such a projection, it carries on under that sender's name. It no longer waits for another sender to fall silent.
+If those include such a projection, it has the scan handed over. It no longer waits for another sender to fall silent.
 
 Bridges use a digest of what the detector calls the series: its unique id, or the first projection's id and time. A spool from before has none, so its scan takes the name that the cluster gave it.
 
 **Tests.** `tests/detector/test_two_senders.py`, `tests/store/test_acquisitions.py`, `tests/system/test_acquisitions.py` and the claims in `tests/ledger/test_merging.py`.
+
+## Handing a scan over
+
+A file once carried on under a follower's own name. If it differed later on and the follower was still there, each won some slots, and neither could finish.
+
+| Option | Verdict |
+|---|---|
+| The second sender matches every saved frame first | It did already. The first sender's frames in flight are not saved yet |
+| One frame at a time | Safe only if both do so, and it gives up the detector's rate |
+| Only the follower's own file, by its inode, may finish its scan | No copy could, and another program's scan would still be open |
+| Rebind first, and compare afterwards | A file that differs has shut out the right one by then. Two that take turns may never end |
+| Rebind if the blocks of records are unchanged | A series may have more blocks than a transaction has keys |
+| A key that every commit sets | One more comparison in each commit, for a rare event |
+| Rebind if no claim has come since the count | Chosen. The leader appends a query to the name, counts the frames, and swaps the name if the query is still there. A claim wipes it off, so commits cost what they did, and a leader that dies halfway leaves nothing to undo |
+
+The new name begins with a digest of the old one. So `rebuild` and the stores can tell a successor from a rival with no record of the handover. A scan is handed over once, and only to a finished file.
+Followers must still share a name, so theirs now has their files' inode. One that is refused waits until its files are finished, and goes on as `submit` does.
+
+A store that still knows the old name writes that sender's frames in flight with no offer, before the ledger refuses them. If the ledger is lost before the next audit drops them, `rebuild` records them, and a file that differs there is refused.
 
 ## Reading the file once more
 

@@ -22,7 +22,7 @@ from slicefarm.model.scan import ScanSettings
 from slicefarm.store.receiving.ingest import Ingest
 from slicefarm.store.serving.readers import ReaderService
 from slicefarm.store.viewing.service import ViewService
-from tests.system.farm import scan_path
+from tests.system.farm import ACQUISITION, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_series import random_series
 from tests.waiting import eventually
@@ -162,6 +162,12 @@ def _use_scans(farm):
     ingest = farm.ask("PUT", measured := scan_path("g/measured"), json=settings | {"measured_angles": True}).json()
     several = {"data": b"abcdefghijkl", "headers": {"Slicefarm-Angles": "0.1,60,120"}}
     assert farm.ask("PUT", f"{measured}/projections/0,1,2", ingest["ingest"], **several).ok
+    farm.open(passed_on := random_scan("g/passed-on"))
+    farm.send(passed_on, passed_on.slots[:3])
+    for saved_frames in 2, 3:
+        asked = {"bound": ACQUISITION, "acquisition": "another", "saved_frames": saved_frames}
+        farm.ask("POST", f"{scan_path(passed_on.name)}/handover", json=asked)
+    farm.ask("POST", f"{scan_path(passed_on.name)}/cancel")
     farm.open(unfinished)
     farm.send(unfinished, unfinished.slots[:-1])
     for path in (

@@ -20,7 +20,7 @@ def test_a_read_only_token_reads_and_makes_links_but_changes_nothing(farm):
         assert farm.ask("GET", path + end, **token).status_code == 200
     assert answer(farm.ask("POST", f"{path}/links", **token).json()["zarr"] + "/0/0/0/0").status_code == 200
     changes = [("DELETE", ""), ("PUT", "-new"), ("POST", "/cancel"), ("POST", "/archive"), ("PUT", "/reruns/links")]
-    for method, end in changes:
+    for method, end in [*changes, ("POST", "/handover")]:
         assert problem_code(farm.ask(method, path + end, json={}, **token), 403) == "forbidden"
     assert problem_code(farm.ask("PUT", f"{path}/darks/0", farm.ingest, data=b"0", **token), 403) == "forbidden"
     assert problem_code(farm.ask("GET", "/v1/scans/other", **token), 403) == "forbidden"

@@ -6,8 +6,9 @@ import pytest
 from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import asdict
 
-from slicefarm.coordinator.api import public
-from slicefarm.model.acquisitions import Opening
+from slicefarm.coordinator.api import handover, public
+from slicefarm.model.acquisitions import Handover, Opening, successor
+from slicefarm.model.errors import Problem
 from slicefarm.model.old_formats import MIXED
 from slicefarm.model.records import ScanKeys
 from tests.coordinator.stage import Stage, record_frames, settings
@@ -46,6 +47,32 @@ async def test_a_new_leader_knows_the_acquisition_that_no_store_has_reported():
         assert (await term.status("g/a")).acquisition == "first"
     async with next_term(stage) as term:
         assert (await term.status("g/a")).acquisition == "first"
+
+
+async def test_a_frame_that_is_recorded_after_the_leaders_count_stops_a_handover():
+    async def then_a_frame(scan):
+        await look(scan)
+        record_frames(stage.ledger, scan.id, projections([3]))
+        stage.ledger[key] = b"first"
+
+    async def hand_over(saved_frames):
+        request = make_mocked_request("POST", "/", match_info={"group": "g", "name": "a"})
+        with patch.object(handover, "read_json", return_value=Handover("first", "second", saved_frames)):
+            await handover.hand_over(term, request)
+
+    scan = (stage := Stage()).accept("g/a", settings(2, 16, 30))
+    stage.farm.catalog.change_header(scan, binds=True)
+    stage.settle()
+    async with next_term(stage) as term:
+        record_frames(stage.ledger, scan.id, projections(range(3)))
+        stage.ledger[key := ScanKeys(scan.id).acquisition], look = b"first", term.look_for_frames
+        with patch.object(term, "look_for_frames", then_a_frame), pytest.raises(Problem, match="Ask again"):
+            await hand_over(3)
+        with pytest.raises(Problem, match="has 4 frames"):
+            await hand_over(3)
+        assert (await term.status("g/a")).acquisition == "first"
+        await hand_over(4)
+        assert (await term.status("g/a")).acquisition == stage.ledger[key].decode() == successor("first", "second")
 
 
 async def test_a_mixture_that_an_earlier_release_found_keeps_its_warning_and_fails():

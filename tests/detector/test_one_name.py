@@ -15,7 +15,7 @@ from slicefarm import AsyncClient, Problem
 from slicefarm.client.reuse import Reuse
 from slicefarm.detector import submission
 from slicefarm.detector.following import Follower
-from slicefarm.detector.joining import acquisition_of, take_over
+from slicefarm.detector.joining import acquisition_at, acquisition_in, acquisition_of, take_over
 from slicefarm.detector.schedule import Share, frames_of, schedule
 from slicefarm.detector.simulation import open_and_stream
 from slicefarm.detector.submission import send_file
@@ -266,17 +266,64 @@ async def test_a_follower_cannot_take_the_name_of_a_finished_file(client, scan):
         await client.put_frame(scan, *MIDDLE[0], read_frame(File(MIDDLE), *MIDDLE[0]))
 
 
-async def test_a_follower_finishes_what_was_begun_as_a_finished_file(client, scan, tmp_path):
+@pytest.mark.parametrize("moment", ["saved_frames", "take_over"])
+async def test_a_file_that_only_begins_like_one_that_is_being_followed_is_kept_apart(
+    client, cluster_file, scan, monkeypatch, moment
+):
+    async def then_the_follower(*arguments):
+        result = await step(*arguments)
+        with contextlib.suppress(Problem):
+            await follower.put_frame(scan, *MIDDLE[0], read_frame(File(), *MIDDLE[0]))
+        return result
+
+    step, other = getattr(submission, moment), File(MIDDLE)
+    monkeypatch.setattr(submission, moment, then_the_follower)
+    async with AsyncClient.from_file(cluster_file) as follower:
+        await interrupted(follower, scan, FRAMES[:20])
+        with contextlib.suppress(Problem):
+            await send_file(client, scan, other)
+    expected = File().pixels([*FRAMES[:20], MIDDLE[0]]) if moment == "saved_frames" else other.pixels()
+    assert await held(client, scan) == expected
+    await client.delete(scan)
+
+
+async def test_a_file_resumes_a_scan_that_was_handed_over_to_it(client, scan):
+    await interrupted(client, scan, saved := FRAMES[:20])
+    await take_over(client, scan, SETTINGS, acquisition_in(functools.partial(read_frame, File()), SETTINGS, 1), saved)
+    with pytest.raises(Problem, match="holds the acquisition"):
+        await send_file(client, scan, File(MIDDLE))
+    await send_file(client, scan, File())
+    assert await held(client, scan) == File().pixels()
+
+
+def test_only_followers_of_the_same_files_share_a_name(tmp_path):
+    for folder in "a", "b":
+        (tmp_path / folder).mkdir()
+        (tmp_path / folder / "scan.h5").touch()
+    (tmp_path / "link").symlink_to(tmp_path / "a")
+    pixels = read_frame(File(), *PROJECTIONS[0])
+    own, linked, other = (acquisition_at(tmp_path / it / "scan.h5", Choices(), pixels) for it in ("a", "link", "b"))
+    assert own == linked != other
+
+
+@pytest.mark.parametrize("begun_by", ["submit", "a follower of a copy"])
+async def test_a_follower_finishes_what_another_sender_began(client, scan, tmp_path, begun_by):
     for name, differing in ("same", []), ("other", MIDDLE):
         write_dxchange(File(differing), tmp_path / f"{name}.h5")
     with open_scan(tmp_path / "same.h5", Choices()) as source:
-        await begin(client, scan, source, saved := PROJECTIONS[:9])
+        saved = PROJECTIONS[:9] if begun_by == "submit" else [*PROJECTIONS[:9], MIDDLE[0]]
+        if begun_by == "submit":
+            await begin(client, scan, source, saved)
+        else:
+            settings = await submission.declared_settings(client, scan, source, Reuse())
+            await interrupted(client, scan, saved, settings, f"{FIRST}@elsewhere")
 
     async def follow(name):
-        follower = Follower(client, scan, GrowingScan(path := tmp_path / name, Choices(), {}), Reuse(), quiet_s=1)
-        with open_scan(path, Choices()) as planned:
-            follower._plan = lambda: asyncio.sleep(0, planned)
-            await follower.run()
+        follower = Follower(client, scan, growing := GrowingScan(tmp_path / name, Choices(), {}), Reuse(), quiet_s=60)
+        with growing._look() as look:  # As if it still had a writer.
+            planned = growing._plan(look, SETTINGS.angles)
+        follower._plan = lambda: asyncio.sleep(0, planned)
+        await follower.run()
 
     with pytest.raises(Problem, match="holds the acquisition"):
         await follow("other.h5")
@@ -311,19 +358,20 @@ async def test_of_two_files_that_resume_together_one_gets_the_whole_scan(client,
     assert await held(client, scan) == winner.pixels()
 
 
-async def test_a_frame_that_slips_in_after_the_check_keeps_the_scan_from_completing(client, scan, monkeypatch):
+async def test_a_frame_that_slips_in_after_the_check_is_compared_too(client, cluster_file, scan, monkeypatch):
     saved_frames = submission.saved_frames
 
     async def then_a_rival(*arguments):
         saved = await saved_frames(*arguments)
-        await interrupted(client, scan, FRAMES[-2:-1])
+        async with AsyncClient.from_file(cluster_file) as rival:
+            await interrupted(rival, scan, FRAMES[-2:-1])
         return saved
 
     monkeypatch.setattr(submission, "saved_frames", then_a_rival)
     await interrupted(client, scan, REFERENCES)
-    with pytest.raises(Problem, match="Other pixels"):
+    with pytest.raises(Problem, match="holds the acquisition"):
         await send_file(client, scan, File(PROJECTIONS[1:]))
-    assert FRAMES[-1] not in await held(client, scan)
+    assert await held(client, scan) == File().pixels([*REFERENCES, FRAMES[-2]])
 
 
 async def test_a_stalled_scan_is_checked_too(start_farm, scan):

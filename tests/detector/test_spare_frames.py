@@ -11,7 +11,7 @@ import pytest
 
 from slicefarm.client.reuse import Reuse
 from slicefarm.detector import following
-from slicefarm.model.errors import unknown_scan
+from slicefarm.sources.files import Choices
 from tests.detector.test_one_name import FRAMES, SETTINGS
 
 SECOND = 0.04
@@ -19,7 +19,7 @@ SECOND = 0.04
 
 
 class Writer:
-    path, stamps, may_get_theta, is_retaken = Path("rock.h5"), None, True, False
+    path, choices, stamps, may_get_theta, is_retaken = Path(__file__), Choices(), None, True, False
 
     def __init__(self, interval_s):
         self.whole_s = {frame: time.monotonic() + at * interval_s for at, frame in enumerate(FRAMES, 24 - len(FRAMES))}
@@ -31,9 +31,6 @@ class Writer:
 class Cluster:
     def __init__(self):
         self.saved_s = {}
-
-    async def status(self, scan):
-        raise unknown_scan(scan)
 
     async def open(self, scan, settings, acquisition):
         return True

@@ -10,7 +10,6 @@ OPEN_BUGS = {
         Plain(
             "test_retakes.py::test_a_retake_by_renaming_that_lost_its_first_projection_and_kept_its_flats_is_noticed"
         ),
-        Plain("test_retakes.py::test_a_file_that_only_begins_like_one_that_is_being_followed_is_kept_apart"),
     ],
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wide_laminate_gets_its_centre_in_a_beam_that_tilts"),

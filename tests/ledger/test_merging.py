@@ -8,6 +8,7 @@ import pytest
 
 from slicefarm.ledger.merging import Merger
 from slicefarm.ledger.protocol import Admitted, Applied, Request, Superseded, Txn
+from slicefarm.model.acquisitions import QUERY
 from slicefarm.model.blocks import Block
 from slicefarm.model.errors import Problem, unavailable
 
@@ -190,6 +191,15 @@ async def test_a_claim_costs_no_transaction_of_its_own_however_long_its_scan_las
         assert (await members[0].apply(adding({number: b""}, claim=b"a"))).succeeded
         await asyncio.sleep(10)
     assert len(back_end.applied) == 10
+
+
+async def test_a_claim_wipes_a_query_off_its_own_value_alone(back_end, members):
+    await members[0].apply(adding({0: b""}, claim=b"a"))
+    back_end.values["claimed"] = queried = b"a" + QUERY + b"1"
+    assert not (await members[1].apply(adding({1: b""}, claim=b"b"))).succeeded
+    assert back_end.values["claimed"] == queried
+    assert (await members[0].apply(adding({1: b""}, claim=b"a"))).succeeded
+    assert back_end.values["claimed"] == b"a"
 
 
 async def test_no_refusal_rests_on_a_remembered_claim(back_end, members):

@@ -2,10 +2,11 @@
 
 import pytest
 
+from slicefarm.model.acquisitions import prefix_of
 from tests.detector.test_two_senders import ingest_of, offer
 from tests.system import test_series as many
 from tests.system.commands import succeeds
-from tests.system.farm import ACQUISITION, problem_code
+from tests.system.farm import ACQUISITION, problem_code, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_rebuilding import lose_ledger, running
 from tests.system.test_reviving import rebuild
@@ -33,6 +34,34 @@ def test_a_refused_acquisition_gets_no_frame_in_although_the_stores_have_some(tm
         farm.send(scan, scan.slots[9:])
         farm.check(scan)
         assert farm.status(scan)["acquisition"] == ACQUISITION
+
+
+@pytest.mark.parametrize("way_back", ["rebuild", "restore and rebuild"])
+def test_a_scan_that_was_handed_over_comes_back_with_both_senders_frames(tmp_path, way_back):
+    def hand_over(saved_frames, to="heir"):
+        asked = {"bound": ACQUISITION, "acquisition": to, "saved_frames": saved_frames}
+        return farm.ask("POST", f"{scan_path(scan.name)}/handover", json=asked)
+
+    with running(folder := tmp_path / "farm", coordinators=1, stores=3) as farm:
+        farm.open(scan := random_scan())
+        farm.send(scan, scan.slots[:6])
+        succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
+        assert problem_code(hand_over(5), 409) == "conflict"
+        farm.send(scan, scan.slots[6:9])
+        heir = hand_over(9).json()["acquisition"]
+        assert hand_over(9).json()["acquisition"] == heir
+        assert problem_code(hand_over(9, to="another"), 409) == "conflict"
+        farm.ingest = [url.replace(prefix_of(ACQUISITION), prefix_of(heir)) for url in farm.ingest]
+        farm.send(scan, scan.slots[9:12])
+    lose_ledger(folder, backup if "restore" in way_back else None)
+    with running(folder, coordinators=1, stores=3) as farm:
+        assert rebuild(farm)["left"] == {}
+        assert farm.status(scan).items() >= {"saved_frames": 12, "acquisition": heir}.items()
+        earlier = farm.declare(scan).json()["ingest"]
+        assert problem_code(offer(farm, scan, earlier, *scan.slots[-1], take=1), 409) == "conflict"
+        farm.ingest = [url.replace(prefix_of(ACQUISITION), prefix_of(heir)) for url in earlier]
+        farm.send(scan, scan.slots[12:])
+        farm.check(scan)
 
 
 def test_a_rebuild_adds_nothing_to_a_scan_that_another_has_bound_since_the_restore(tmp_path):

@@ -122,7 +122,7 @@ def test_a_followed_scan_that_begins_with_a_blank_is_known_by_its_next_projectio
     run.write(11)
     run.follow()
     run.until_saved(6)
-    assert run.status()["acquisition"] == acquisition_of(projections[1])
+    assert run.status()["acquisition"].partition("@")[0] == acquisition_of(projections[1])
     tifffile.imwrite(run.path / "rock_projections_1.tif", projections[1] + 1)
     assert "has been taken again" in run.said(1)
 

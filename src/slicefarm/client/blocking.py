@@ -111,6 +111,7 @@ class Client:
     slice_file = blocking(AsyncClient.slice_file)
     volume = blocking(AsyncClient.volume)
     volumes = blocking(AsyncClient.volumes)
+    hand_over = blocking(AsyncClient.hand_over)
     finish = blocking(AsyncClient.finish)
     region = blocking(AsyncClient.region)
     link = blocking(AsyncClient.link)

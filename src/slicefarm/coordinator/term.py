@@ -31,6 +31,7 @@ from slicefarm.coordinator.salvage import Salvage
 from slicefarm.coordinator.series import GONE, SeriesShell
 from slicefarm.coordinator.waiters import Waiters
 from slicefarm.ledger.client import Ledger
+from slicefarm.model.acquisitions import bound_name
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.events import EVENTS_PREFIX
@@ -297,7 +298,7 @@ class Term:
                     await self.series.look_for_projections(scan)
                 if scan.header.binds and not scan.acquisition and (blocks or scan.saved_frames):
                     for name in (await read_keys(self.ledger, [ScanKeys(scan.id).acquisition])).values():
-                        self.farm.frames.bound(scan, name.decode())
+                        self.farm.frames.bound(scan, bound_name(name))
             finally:
                 self._looking.pop(scan).set()
             self.read_clock()

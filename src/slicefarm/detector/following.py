@@ -23,15 +23,7 @@ from msgspec.structs import replace
 
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
-from slicefarm.detector.joining import (
-    acquisition_in,
-    acquisition_of,
-    declarations,
-    is_of_finished_file,
-    saved_frames,
-    take_over,
-    with_recipe_of,
-)
+from slicefarm.detector.joining import acquisition_at, acquisition_in, declarations, saved_frames, with_recipe_of
 from slicefarm.detector.schedule import Frame, frames_of
 from slicefarm.detector.stream import frames_held
 from slicefarm.detector.submission import send_rounds, vet_frames, when_there_is_room
@@ -164,8 +156,8 @@ class Follower:
         """Returns once every frame is saved."""
         with self._reader:
             self._found_first = await self._in_thread(self._list_files)
-            if (planned := await self._plan()) and not await self._was_begun_finished():
-                return await self._follow(planned)
+            if (planned := await self._plan()) and (settings := await self._follow(planned)):
+                return settings
             still = _Stillness()
             while planned and not await self._has_rested(still):
                 await asyncio.sleep(_LOOK_S)
@@ -204,15 +196,6 @@ class Follower:
                 log.warning("Waiting for %s. %s", self._path, told := why)
             await asyncio.sleep(_POLL_S if seen.plan or seen.lack else _LOOK_S)
 
-    async def _was_begun_finished(self) -> bool:
-        """Then only all of the frames show whether these files are the same."""
-        try:
-            return is_of_finished_file((await self._client.status(self._scan)).acquisition)
-        except Problem as problem:
-            if problem.code != "unknown_scan":
-                raise
-            return False
-
     async def _has_rested(self, still: _Stillness, pause_s: float = 0) -> bool:
         at_s, rest_s = time.monotonic(), await self._in_thread(functools.partial(self._growing.rest_s, self._quiet_s))
         return still(self._growing.stamps, at_s) > min(self._quiet_s, max(rest_s, rest_after_s(pause_s)))
@@ -246,8 +229,11 @@ class Follower:
                     raise
         return None
 
-    async def _follow(self, planned: FileScan) -> ScanSettings:
-        """As for a finished file, the saved frames are compared first, and the last waits for all others."""
+    async def _follow(self, planned: FileScan) -> ScanSettings | None:
+        """As for a finished file, the saved frames are compared first, and the last waits for all others.
+
+        None if the scan is another sender's. Only the finished files can then take it over.
+        """
         settings, is_new = await self._open(planned.settings, planned.jitters)
         await self._record(False)
         await self._client.open(self._scan, settings, acquisition := await self._name_acquisition(planned))
@@ -260,24 +246,32 @@ class Follower:
         if not is_new:
             saved.update(await saved_frames(self._client, self._scan, settings))
             await self._send(planned, [frame for frame in own if frame in saved], holds_last=False)
-            await take_over(self._client, self._scan, settings, acquisition, saved)
-        await self._reuse.send_frames(self._client, self._scan, settings)
+        try:
+            await self._reuse.send_frames(self._client, self._scan, settings)
+            await self._finish(planned, declared, [frame for frame in own if frame not in saved])
+        except Problem as problem:
+            if problem.code != "conflict" or (await self._client.status(self._scan)).acquisition in (None, acquisition):
+                raise
+            log.warning("%s has another sender, so %s is sent once it is finished.", self._scan, self._path)
+            self._sent = 0
+            return None
+        return settings
+
+    async def _finish(self, planned: FileScan, declared: ScanSettings, unsaved: list[Frame]) -> None:
         async with together() as tasks:
             is_judged, self._put_s = asyncio.Event(), time.monotonic()
-            unsaved = [frame for frame in own if frame not in saved]
             tasks.create_task(self._send_spares(is_judged, but=unsaved[-1:]))
             await self._send(planned, unsaved, holds_last=True)
             fault = _RETAKEN if self._growing.is_retaken else await self._judge(declared)
             is_judged.set()
         if fault:
-            if is_unfinished := not saved.issuperset(own):
+            if is_unfinished := bool(unsaved):
                 if (await self._client.status(self._scan)).state != "cancelled":
                     await self._record(True)
                 await self._client.cancel(self._scan)
             raise Problem(409, CHANGED, f"{self._path} {fault}{f' {self._scan} is cancelled.' * is_unfinished}")
         while self._held:
             await self._put(*self._held.pop(0))
-        return settings
 
     async def _name_acquisition(self, planned: FileScan) -> str:
         """Waits for a projection that is not blank. It sends nothing, since each frame is its list's last."""
@@ -285,7 +279,7 @@ class Follower:
             await self._send(planned, [frame], holds_last=True)
             if (pixels := self._held.pop()[1]).any():
                 break
-        return acquisition_of(pixels)
+        return await self._in_thread(functools.partial(acquisition_at, self._path, self._growing.choices, pixels))
 
     async def _send_spares(self, is_judged: asyncio.Event, but: list[Frame]) -> None:
         while not is_judged.is_set():

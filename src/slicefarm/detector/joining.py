@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 import itertools
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
+from pathlib import Path
 from typing import Literal
 
 import numpy as np
@@ -15,6 +16,7 @@ from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
 from slicefarm.detector.schedule import Frame, frames_of
 from slicefarm.detector.stream import FrameReader
+from slicefarm.model.acquisitions import is_successor
 from slicefarm.model.blanks import without_notes_on_blanks
 from slicefarm.model.errors import Problem
 from slicefarm.model.processing import SETTINGS, given
@@ -81,28 +83,40 @@ def acquisition_in(read: FrameReader, settings: ScanSettings, readers: int) -> s
     return f"{acquisition_of(first)}-{digest_of(''.join(digests).encode())}"
 
 
-def is_of_finished_file(acquisition: str | None) -> bool:
-    return bool(re.fullmatch("[0-9a-f]{32}-[0-9a-f]{32}", acquisition or ""))
+def acquisition_at(path: Path, choices: Choices, first_projection: Pixels) -> str:
+    """Only followers of the very same files are sure to send the same frames. All mounts give a file one inode."""
+    files = repr((path.name, path.stat().st_ino, choices.projections, choices.flats, choices.darks))
+    return f"{acquisition_of(first_projection)}@{digest_of(files.encode())}"
 
 
 async def take_over(
-    client: AsyncClient, scan: str, settings: ScanSettings, own: str, compared: Iterable[Frame]
-) -> None:
-    """Carries on under the name that a follower or another program gave to this acquisition.
+    client: AsyncClient, scan: str, settings: ScanSettings, own: str, compared: Collection[Frame]
+) -> bool:
+    """Has a scan that a follower or another program began handed over to the finished file that `own` names.
 
-    The stores have found the `compared` frames, which are all that the scan has, to be this sender's own.
+    The stores have found the `compared` frames to be that file's own. False if the scan has others by now.
     Only a projection that is not blank shows that they are of one taking.
-    A finished file's name is never taken, since it says what the missing frames are, and that file may yet send them.
+    A finished file keeps its scan, since its name says what the missing frames are, and it may yet send them.
     """
     status = await client.status(scan)
-    bound = status.acquisition or own
-    if bound == own or is_of_finished_file(bound) or status.state not in ("acquiring", "stalled"):
-        return
-    begins_alike = own.partition("-")[0] == bound
+    if not (bound := status.acquisition) or status.state not in ("acquiring", "stalled"):
+        return True
+    if is_successor(bound) or re.fullmatch("[0-9a-f]{32}-[0-9a-f]{32}", bound):
+        if bound.endswith(f">{own}"):
+            await client.open(scan, settings, bound)
+        return True
+    begins_alike = own.partition("-")[0] == bound.partition("@")[0]
     for kind, index in compared:
         if begins_alike or (kind == "projections" and (await client.frame(scan, kind, index, settings)).any()):
-            await client.open(scan, settings, bound)
-            return
+            try:
+                await client.hand_over(scan, bound, own, len(compared))
+            except Problem as problem:
+                now = await client.status(scan)
+                if problem.code != "conflict" or (now.acquisition, now.saved_frames) == (bound, len(compared)):
+                    raise
+                return False
+            break
+    return True
 
 
 async def saved_frames(client: AsyncClient, scan: str, settings: ScanSettings) -> list[Frame]:

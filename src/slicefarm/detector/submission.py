@@ -5,6 +5,7 @@ have begun the scan, and only a store can say whether a slot's pixels are the fi
 So a file goes in *rounds*, each acknowledged whole before the next begins:
 
 1. The frames that are saved already. A file that differs is refused here, having added nothing.
+   One that does not has the scan handed over, so the sender that began it adds no more.
 2. The first missing projection, flat and dark, one by one. Of two versions that race, one loses here.
 3. All the rest but one.
 4. The last, if the file is still as it was. Every other frame is known to be its own by now.
@@ -116,18 +117,26 @@ async def send_rounds(
     guard: Guard | None,
 ) -> None:
     """To a scan that is open with these settings."""
-    saved, read = [] if is_new else await saved_frames(client, scan, settings), _reader(source, guard)
-    measured_deg = source.measured_deg if isinstance(source, FileScan) else ()
-    for frames in (rounds := _rounds(frames_of(settings), saved)):
-        if guard and frames is rounds[-1]:
-            for frame in (frame for frame in frames if frame[0] not in reuse.lenders):
-                await asyncio.to_thread(guard.read, *frame)  # So that it is compared too.
-            await asyncio.to_thread(guard.confirm)
+    read, measured_deg = _reader(source, guard), source.measured_deg if isinstance(source, FileScan) else ()
+
+    async def send(frames: list[Frame]) -> None:
         await reuse.send_frames(client, scan, settings, only=set(frames))
         own = [Exposure(kind, index, due_s=0.0) for kind, index in frames if kind not in reuse.lenders]
         await stream(client, scan, settings, own, read, time.time(), on_acknowledged, readers, measured_deg)
-        if frames is saved:
-            await take_over(client, scan, settings, acquisition, saved)
+
+    saved, is_own = dict[Frame, None](), is_new
+    while not is_own:
+        await send(more := [frame for frame in await saved_frames(client, scan, settings) if frame not in saved])
+        saved |= dict.fromkeys(more)
+        is_own = not saved or await take_over(client, scan, settings, acquisition, saved)
+    *early, last = _rounds([frame for frame in frames_of(settings) if frame not in saved])
+    for frames in early:
+        await send(frames)
+    if guard:
+        for frame in (frame for frame in last if frame[0] not in reuse.lenders):
+            await asyncio.to_thread(guard.read, *frame)  # So that it is compared too.
+        await asyncio.to_thread(guard.confirm)
+    await send(last)
 
 
 def _reader(source: Source, guard: Guard | None) -> FrameReader:
@@ -185,14 +194,12 @@ async def vet_frames(client: AsyncClient, source: Source, packed: bool, reuse: R
         refuse_wrong_angles(report_of(checks, settings))
 
 
-def _rounds(frames: list[Frame], saved: list[Frame]) -> list[list[Frame]]:
-    known = set(saved)
-    missing = [frame for frame in frames if frame not in known]
+def _rounds(missing: list[Frame]) -> list[list[Frame]]:
     early, last = missing[:-1], missing[-1:]
     # The projection leads, since different files often share their flats and darks.
     firsts = [[frame for frame in early if frame[0] == kind][:1] for kind in reversed(FRAME_KINDS)]
     rest = [frame for frame in early if [frame] not in firsts]
-    return [*filter(None, (saved, *firsts, rest)), last]
+    return [*filter(None, (*firsts, rest)), last]
 
 
 async def when_there_is_room(ask: Callable[[], Awaitable[T]]) -> T:

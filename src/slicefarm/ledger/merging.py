@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.protocol import MAX_ADDING_KEYS, Applied, Reply, Request, Txn
+from slicefarm.model.acquisitions import QUERY
 from slicefarm.model.blocks import Block, Entries, add_entries
 from slicefarm.model.clocks import Clocks, Moment
 from slicefarm.model.errors import Problem, unavailable
@@ -132,10 +133,11 @@ class Merger:
                 expect.setdefault(key, seen.get(key, value))
             for key in (claim := request.txn.claim):
                 expect.setdefault(key, seen.get(key, self._blocks.get(key)))
-            may_claim = all(claimed.get(key, expect[key]) in (None, value) for key, value in claim.items())
+            held = {key: claimed.get(key, expect[key]) or value for key, value in claim.items()}
+            may_claim = all(held[key].partition(QUERY)[0] == value for key, value in claim.items())
             if may_claim and request.txn.expect.items() <= expect.items():
                 taken[place] = {}
-                claimed |= {key: value for key, value in claim.items() if expect[key] is None}
+                claimed |= {key: value for key, value in claim.items() if expect[key] != value}
                 for key, more in request.txn.add.items():
                     if key not in blocks:
                         blocks[key] = Block.decode(expect.setdefault(key, self._blocks.get(key))).entries

@@ -48,7 +48,7 @@ class Txn(msgspec.Struct, frozen=True, kw_only=True):
     add: dict[str, Entries] = {}
     """Entries for the blocks under these keys. Only `expect` and `claim` can go with this. See `merging`."""
     claim: dict[str, bytes] = {}
-    """Each of these keys must be absent or have that value, and gets it together with the entries."""
+    """Each of these keys must be absent or have that value before any `QUERY`, and gets it with the entries."""
     at: Moment = {}
     """Each block that gets an entry keeps this, as its `added_at`. If it adds none, the answer has `at` too."""
 

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from slicefarm.blobs.sidecars import pack_sidecar
 from slicefarm.coordinator.api.events import get_events
+from slicefarm.coordinator.api.handover import hand_over
 from slicefarm.coordinator.api.listing import list_scans
 from slicefarm.coordinator.api.looking import outlast_viewers
 from slicefarm.coordinator.api.members import get_members, join, leave
@@ -317,6 +318,7 @@ ROUTES = [
     ("PUT", SCAN_PATH, put_scan),
     ("GET", SCAN_PATH, get_scan),
     ("DELETE", SCAN_PATH, delete_scan),
+    ("POST", SCAN_PATH + "/handover", hand_over),
     ("POST", SCAN_PATH + "/cancel", cancel_scan),
     ("POST", SCAN_PATH + "/archive", archive_scan),
     ("PUT", SCAN_PATH + "/reruns/{rerun:[^/]+}", put_rerun),

@@ -16,6 +16,7 @@ from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.volumes import Volumes
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.audits import Audits
+from slicefarm.model.acquisitions import later
 from slicefarm.model.clocks import Clocks, Moment
 from slicefarm.model.messages.stores import PendingFrames, SavedFrames
 from slicefarm.model.records import Record
@@ -88,7 +89,7 @@ class Frames:
 
     def bound(self, scan: Stored, acquisition: str | None) -> None:
         """The ledger has that for it."""
-        if acquisition and not scan.acquisition:
+        if later(scan.acquisition, acquisition) != scan.acquisition:
             scan.acquisition = acquisition
             if isinstance(scan, Series):  # Its declaration must have that before its segments lose their sidecars.
                 self._audits.add(scan.id)

@@ -12,6 +12,7 @@ from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.series.tally import Course
 from slicefarm.coordinator.core.stored import Stored
+from slicefarm.model.acquisitions import bound_name
 from slicefarm.model.errors import Problem
 from slicefarm.model.old_formats import (
     MIXED,
@@ -55,7 +56,7 @@ def build_scan(name: str, header: Header, values: Mapping[str, bytes], settings:
             scan.last_frame.not_before(
                 *[header.tail_from] if header.tail_from else RecordSet(header.id).added_at(values)
             )
-        scan.acquisition = values.get(keys.acquisition, b"").decode() or None
+        scan.acquisition = bound_name(values.get(keys.acquisition, b""))
         if header.is_mixed and not header.ended and isinstance(scan, Queued):
             scan.failures.verdict = MIXED
         scan.checks = Checks(decoded(values.get(keys.checks), list[RowCheck]) or ())

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.checks import Checks
 from slicefarm.coordinator.core.last_frame import LastFrame
 from slicefarm.coordinator.core.unsaved import Unsaved
+from slicefarm.model.acquisitions import later, latest
 from slicefarm.model.api import ScanState, ScanStatus
 from slicefarm.model.errors import deleted_scan
 from slicefarm.model.flaws import FlawTally
@@ -164,7 +165,7 @@ class Stored(ABC):
 
     def agrees_with(self, other: Self) -> bool:
         """Whether two histories of one scan have the same acquisition, bytes and centre, wherever both have any."""
-        if self.acquisition and other.acquisition not in (None, self.acquisition):
+        if len(latest([self.acquisition, other.acquisition])) > 1:
             return False
         centers = {scan.search.center for scan in (self, other) if scan.search}
         shared = self.records.keys() & other.records.keys()
@@ -173,7 +174,7 @@ class Stored(ABC):
     def catch_up_with(self, other: Self) -> None:
         """Takes in what it lacks of a history that it agrees with. Its own publications keep their places."""
         self.search, self.checks = other.search or self.search, other.checks
-        self.acquisition = other.acquisition or self.acquisition
+        self.acquisition = later(other.acquisition, self.acquisition)
         self.use_found_center()
         for place, record in sorted(other.records.items(), key=lambda item: item[1].seq):
             if place not in self.records:

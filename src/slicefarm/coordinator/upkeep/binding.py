@@ -13,6 +13,7 @@ from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.repair import sound_copies
 from slicefarm.coordinator.term import Term
+from slicefarm.model.acquisitions import bound_name, later, latest
 from slicefarm.model.errors import unavailable
 from slicefarm.model.records import ScanKeys, blob_name
 from slicefarm.model.segments import Door, frame_home
@@ -32,21 +33,22 @@ async def bind_again(
         for blob, holders in sound_copies(listings, "offers").items()
     ]
     keys, receipts = ScanKeys(scan.id), await _find_receipts(term, scan, offers)
-    in_ledger = (await term.ledger.transact(read=[keys.acquisition])).values.get(keys.acquisition, b"").decode()
+    in_ledger = (await term.ledger.transact(read=[keys.acquisition])).values.get(keys.acquisition)
     offered = {offer.acquisition for offer in offers}
-    taken = {name for name in offered if binding_receipt(scan.id, name) in receipts}
-    taken.update(filter(None, [declaration.acquisition if declaration else None, in_ledger]))
-    if len(taken) > 1:
+    had_frames = {name for name in offered if binding_receipt(scan.id, name) in receipts}
+    had_frames.update(filter(None, [declaration.acquisition if declaration else None, bound_name(in_ledger or b"")]))
+    # A sender learns a successor's name only once the scan is handed over.
+    if len(taken := latest(later(name, each) for name in had_frames for each in (name, *offered))) > 1:
         return None
     # With no rival, an offer may never have been answered. Its sender then knows no outcome, so either is right.
-    name = min(candidates) if len(candidates := taken or offered) == 1 else None
-    if name and not in_ledger:
+    name = min(candidates) if len(candidates := taken or latest(offered)) == 1 else None
+    if name and name != bound_name(in_ledger or b""):
         door = Door(scan.course.end if isinstance(scan, Series) else None).encode()
-        expect, put = {keys.open: door, keys.acquisition: None}, {keys.acquisition: name.encode()}
+        expect, put = {keys.open: door, keys.acquisition: in_ledger}, {keys.acquisition: name.encode()}
         if not (await term.ledger.transact(expect=expect, put=put)).succeeded:
             raise unavailable(f"{scan.name!r} has changed meanwhile.")
     term.farm.frames.bound(scan, name)
-    own = _receipts_of(scan, [offer for offer in offers if offer.acquisition == name])
+    own = _receipts_of(scan, [offer for offer in offers if later(offer.acquisition, name) == name])
     # Two acquisitions may have the same flats and darks.
     return {blob for it, blob in _receipts_of(scan, offers).items() if it not in own and it not in receipts}
 

@@ -18,6 +18,7 @@ from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.repair import sound_copies, spares
 from slicefarm.coordinator.term import Term
+from slicefarm.model.acquisitions import later
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import Record
 from slicefarm.model.scan import FRAME_KINDS
@@ -134,7 +135,7 @@ def _brought_up_to_date(told: Declaration | None, series: Series) -> Declaration
     may_end_there = course.end is None and course.projections.stop <= (told.end or 0)
     end = told.end if may_end_there else course.end
     search, is_mixed = series.search or told.search, plain.is_mixed or told.is_mixed
-    plain = replace(plain, acquisition=told.acquisition or plain.acquisition)
+    plain = replace(plain, acquisition=later(told.acquisition, plain.acquisition))
     return replace(plain, search=search, end=end, checks=checks or told.checks, is_mixed=is_mixed)
 
 

@@ -14,7 +14,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import ManifestReader
 from slicefarm.blobs.sending import Frame
 from slicefarm.ledger.client import Ledger
-from slicefarm.model.acquisitions import bound_to_another, name_in
+from slicefarm.model.acquisitions import bound_to_another, later, name_in
 from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
 from slicefarm.model.measured import ANGLES_HEADER, angles_in
 from slicefarm.model.old_formats import (
@@ -141,8 +141,8 @@ class Ingest:
                 raise ConnectionResetError
             if header.ended:
                 _compare(name, slots, digests, angles, *await self._records(name, slots))
-            elif acquisition and (bound := self._saver.bound.get(header.id, acquisition)) != acquisition:
-                await self._require_repeats(name, bound, slots, digests, angles)
+            elif acquisition and (bound := later(self._saver.bound.get(header.id), acquisition)) != acquisition:
+                await self._require_repeats(name, bound or "", slots, digests, angles)
                 acquisition = None
             # A frame that has its record is written all the same, since its copies may be lost. Audits drop a surplus.
             request.must_finish = True

@@ -15,6 +15,7 @@ import msgspec
 from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.protocol import MAX_ADDING_KEYS
+from slicefarm.model.acquisitions import bound_name
 from slicefarm.model.blocks import Entries
 from slicefarm.model.changes import MEMBERS_KEY, Changes
 from slicefarm.model.config import StoreNode
@@ -142,7 +143,7 @@ class Committer:
             if (taken := await self._ledger.add(entries, expect, self._outbox.now(), may_wait_s, claim)) is not None:
                 break
             values = (await self._ledger.transact(read=[*expect, *claims])).values
-            bound |= {key: values[key].decode() for key in claims if key in values}
+            bound |= {key: name for key in claims if (name := bound_name(values.get(key, b"")))}
             self._standing = {key: values.get(key) for key in self._standing}
             self._members = self._members.under(Changes.found_in(values))
             known |= {key: values.get(key) for key in keys}

@@ -8,7 +8,7 @@ from msgspec import Meta
 
 from slicefarm.access.tokens import IssuedToken, TokenId, TokenList, TokenRecord, TokenRequest
 from slicefarm.coordinator.api.requests import MAX_WAIT_S
-from slicefarm.model.acquisitions import Opening
+from slicefarm.model.acquisitions import Handover, Opening
 from slicefarm.model.api import (
     MAX_LISTED_SCANS,
     Accepted,
@@ -285,6 +285,14 @@ OPERATIONS = [
         ScanStatus,
         f"{_GONE} conflict cancelled",
         Finish,
+    ),
+    Operation(
+        "hand_over",
+        f"POST {_S}/handover",
+        "Passes the scan to a sender that has all its frames too",
+        ScanStatus,
+        f"{_GONE} conflict",
+        Handover,
     ),
     Operation("cancel", f"POST {_S}/cancel", "Stops the work and keeps the data", ScanStatus, _GONE),
     Operation(

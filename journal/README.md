@@ -128,6 +128,7 @@ describe it as it is.
 - [zingers-and-flats](zingers-and-flats.md): Taking out zingers, and following a beam that changes.
 - [steps](steps.md): One seam for corrections, ours and a beamline's own.
 - [geometry](geometry.md): One map for a tilt, shifts and a lens.
+- [helix](helix.md): Helical scans, as storeys that are each an ordinary scan.
 - [rings](rings.md): Removing rings while the scan runs.
 - [phase-retrieval](phase-retrieval.md): Paganin's filter on tasks that hold only some rows.
 - [consistency-check](consistency-check.md): Checking a scan against its own frames.

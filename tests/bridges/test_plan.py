@@ -29,6 +29,12 @@ def test_a_mode_whose_angles_are_not_known_is_refused_by_name(mode):
     assert set(mode) <= set(VARIABLES) and next(iter(mode)) in plan_from(USUAL | mode).refusal
 
 
+@pytest.mark.parametrize(("kind", "rise"), [("Helical", -30), ("Single", None)])
+def test_a_stage_that_rises_moves_the_picture_towards_lower_rows(kind, rise):
+    plan = plan_from(USUAL | {"ScanType": kind, "PixelsYPer360Deg": 30.0})
+    assert (plan.refusal, plan.helical_rows_per_turn) == (None, rise)
+
+
 @pytest.mark.parametrize(
     ("turns", "angles_deg"), [(1.0, (10, 100, 190, 280)), (2.0, (10, 100, 190, 280, 415, 505, 595, 685))]
 )

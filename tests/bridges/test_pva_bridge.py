@@ -246,6 +246,15 @@ def test_a_mode_is_refused_by_name_and_the_next_scan_is_taken(farm, bridges, sta
         farm.check(scan)
 
 
+def test_a_helical_scan_gets_its_rise_from_tomoscan(farm, bridges, start_camera):
+    helical = {"ScanType": "Helical", "PixelsYPer360Deg": 5.0}
+    _, shooter, bridge = follow_tomoscan(farm, bridges, start_camera, "--scans", 1, **helical)
+    shooter.scan(scan := new_scan(helical_rows_per_turn=-5))
+    bridge.exits(0)
+    bridge.name(scan)
+    farm.check(scan)
+
+
 @pytest.mark.parametrize(
     ("label", "angles", "words"), [("/entry/data", 12, "'/entry/data'"), ("/exchange/data", 0, "NumAngles")]
 )

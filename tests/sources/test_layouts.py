@@ -79,7 +79,7 @@ def moved(path, field, places, units="mm"):
 @pytest.mark.parametrize("field", ["x_translation", "y_translation", "z_translation"])
 @pytest.mark.parametrize("places", [STACK_ANGLES * 1e-4, np.arange(12) % 3 * 0.002], ids=["helical", "shifts"])
 def test_a_sample_that_moves_during_the_projections_is_refused(h5, field, places):
-    with pytest.raises(Problem, match=f"{field} moves the sample by (8.25|2) pixels.*Helical.*--as-stored"):
+    with pytest.raises(Problem, match=f"{field} moves the sample by (8.25|2) pixels.*--helical.*--as-stored"):
         Read(moved(h5, field, places))
     assert Read(h5, as_stored=True).is_the_scan()
 
@@ -97,7 +97,7 @@ def test_motion_of_unknown_size_is_noted_and_motion_along_the_beam_is_harmless(h
 
 
 @pytest.mark.parametrize(("system", "field"), [("McStas", "x_translation"), ("ESRF", "y_translation")])
-def test_moves_in_a_named_system_become_shifts_but_a_helix_is_refused(h5, system, field):
+def test_moves_in_a_named_system_become_shifts_or_a_helix(h5, system, field):
     def read(field, places):
         with h5py.File(moved(h5, field, places), "a") as file:
             file["entry0000"].attrs["NeXus_Coordinate_System"] = system
@@ -106,8 +106,11 @@ def test_moves_in_a_named_system_become_shifts_but_a_helix_is_refused(h5, system
     found = read(field, 5 + np.arange(12) % 3 * 0.002)
     assert found.settings.shifts_px == tuple((-(k % 3), 0) for k in range(12))
     assert "recorded moves, of up to 2 pixels, are undone" in found.notes
-    with pytest.raises(Problem, match="Helical"):
-        read("y_translation" if system == "McStas" else "z_translation", STACK_ANGLES * 1e-3)
+    found = read(up := "y_translation" if system == "McStas" else "z_translation", STACK_ANGLES * 2e-5)
+    assert (found.settings.helical_rows_per_turn, bool(found.settings.shifts_px)) == (-3.6, False)
+    assert "moves by -3.6 rows a turn" in found.notes
+    with pytest.raises(Problem, match="--helical"):
+        read(up, np.arange(12) % 3 * 1.0)
 
 
 def test_given_shifts_take_the_place_of_recorded_moves(h5):
@@ -115,10 +118,20 @@ def test_given_shifts_take_the_place_of_recorded_moves(h5):
     assert Read(moved(h5, "x_translation", STACK_ANGLES), shifts_px=shifts).settings.shifts_px == shifts
 
 
-def test_a_dxchange_scan_that_says_it_is_helical_is_refused(h5):
+def test_a_dxchange_scan_that_says_it_is_helical_needs_its_number(h5):
     with pytest.raises(Problem, match="helical"):
         Read(dxchange(h5, {"process/acquisition/scan_type": [b"Helical"]}))
     assert Read(dxchange(h5, {"process/acquisition/scan_type": [b"Single"]})).is_the_scan()
+    fields = {"process/acquisition/scan_type": [b"Helical"], "process/acquisition/pixels_y_per_360_deg": [2.5]}
+    assert Read(dxchange(h5, fields)).settings.helical_rows_per_turn == -2.5
+    assert Read(h5, helical_rows_per_turn=1).settings.helical_rows_per_turn == 1
+    assert not Read(h5, as_stored=True).settings.helix
+    assert not Read(dxchange(h5, fields | {"process/acquisition/scan_type": [b"Single"]})).settings.helix
+
+
+def test_the_angles_of_a_helix_may_start_again_at_each_turn(h5):
+    found = Read(dxchange(h5, {"exchange/theta": np.arange(12) * 50.0 % 360}), helical_rows_per_turn=1)
+    assert found.settings.angles_deg == tuple(range(0, 600, 50))
 
 
 @pytest.mark.parametrize(("bits", "scale"), [(16, 10), (16, 16), (32, 1_000_000)])

@@ -131,7 +131,7 @@ def test_one_height_of_several_is_a_scan_of_its_own(h5, choice):
     scan = Read(h5, flat_value=99, pixel_size_um=2, **choice)
     assert (scan.projections[:, 0, 0] - 1).tolist() == list(range(48, 60))
     assert scan.settings.metadata["stage_z_mm"] == 4
-    with pytest.raises(Problem, match="Helical"):
+    with pytest.raises(Problem, match="--helical"):
         Read(h5, flat_value=99, pixel_size_um=2, pick_projections=tuple(range(40, 52)))
 
 

@@ -18,6 +18,7 @@ from slicefarm import Client
 from slicefarm.sources.dxchange import write_dxchange
 from tests.engine.steps import examples
 from tests.engine.steps.scans import SMALL, Held, error
+from tests.engine.steps.test_helix import Helical
 from tests.engine.steps.test_moving import LENS, SHIFTS, Blobs
 from tests.system.commands import refusal, slicefarm, succeeds
 from tests.system.farm import problem_code, scan_path
@@ -177,6 +178,34 @@ def test_shifts_and_a_lens_give_the_slices_and_the_report_of_one_machine(start_f
         assert client.volume("g/later").tobytes() == alone[30:33].tobytes()
         assert (client.report("g/live").center, client.report("g/live").findings) == (report["center"], [])
         assert client.report("g/live").move_x_px == pytest.approx(report["move_x_px"], abs=0.5)
+
+
+def test_a_helix_in_tomoscans_file_gives_the_slices_of_one_machine(start_farm, tmp_path, monkeypatch):
+    farm, scan = start_farm(workers=2), Helical()
+    monkeypatch.setenv("SLICEFARM_CLUSTER", str(farm.file))
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    monkeypatch.chdir(tmp_path)
+    Path("scans").mkdir()
+    with h5py.File("scans/rock.h5", "w") as file:
+        for name, kind in [("data", "projections"), ("data_white", "flats"), ("data_dark", "darks")]:
+            file[f"exchange/{name}"] = scan.frames[kind]
+        file["exchange/theta"], file["process/acquisition/scan_type"] = scan.settings.angles_deg, [b"Helical"]
+        file["process/acquisition/pixels_y_per_360_deg"] = [20.0]
+    succeeds("reconstruct", "scans/rock.h5", "--out", "alone.npy")
+    succeeds("submit", "scans/rock.h5", "--scan", "g/live")
+    succeeds("watch", "scans", "--group", "g", "--once")
+    succeeds("rerun", "g/live", "later", "--rows", "30:33")
+    succeeds("sweep", "g/live", "--vary", "helical_rows_per_turn=-20,-19")
+    succeeds("export", "g/live", "slices.h5")
+    succeeds("export", "g/live", "frames.h5", "--frames")
+    succeeds("reconstruct", "frames.h5", "--out", "again.npy")
+    alone, recipe = np.load("alone.npy"), json.loads(Path("alone.recipe.json").read_text())
+    assert (len(alone), recipe["helical_first_row"], recipe["settings"]["helical_rows_per_turn"]) == (44, 10, -20)
+    with Client.from_file(farm.file) as client:
+        assert client.volume("g/live").tobytes() == alone.tobytes() == np.load("again.npy").tobytes()
+        assert client.volume("g/rock").tobytes() == alone.tobytes()
+        assert client.volume("g/later").tobytes() == alone[30:33].tobytes()
+        assert client.recipe("g/later").helical_first_row == 40
 
 
 def test_a_scan_with_corrections_has_previews_before_it_can_be_summed(installed, farm_of_one):

@@ -108,6 +108,19 @@ def unpack_bands(
     return pixels
 
 
+def unpack_from(
+    bands: Sequence[Band], firsts: Sequence[int | None], rows: int, settings: ScanSettings, room: memoryview | None
+) -> NDArray[np.generic]:
+    """Likewise, so many rows of each from its own first one. A frame that has none is left undefined."""
+    pixels: NDArray[np.generic] = np.ndarray((len(bands), rows, settings.columns), settings.dtype, room)
+    stop = 0
+    for first, run in itertools.groupby(firsts):
+        some = slice(stop, stop := stop + len(list(run)))
+        if first is not None:
+            _native.unpack(row_shape(settings), list(bands[some]), first, rows, pixels[some])
+    return pixels
+
+
 def _repacked(name: str, read_at: ReadAt, index: Index, shape: RowShape, rows: range) -> Band | None:
     """Up to 0.4.0, a frame was packed by Blosc in blocks of eight rows."""
     row_bytes = shape[0] * shape[1]

@@ -45,8 +45,8 @@ class Priority(enum.IntEnum):
     """Of early parts, which nobody waits for."""
 
 
-class BandRequest(msgspec.Struct, frozen=True):
-    """The same rows of several frames."""
+class BandRequest(msgspec.Struct, frozen=True, omit_defaults=True):
+    """So many rows of each of several frames."""
 
     scan_id: ScanId
     blobs: list[str]
@@ -54,16 +54,28 @@ class BandRequest(msgspec.Struct, frozen=True):
     shape: tuple[Annotated[int, msgspec.Meta(ge=1, le=MAX_SIDE)], int]
     first_row: Annotated[int, msgspec.Meta(ge=0)]
     row_count: Annotated[int, msgspec.Meta(ge=1)]
+    offsets: list[Annotated[int, msgspec.Meta(ge=0)]] = []
+    """For a helix: how far each frame's band begins after the first row."""
 
     def __post_init__(self) -> None:
         if self.shape[1] not in ROWS_MAGICS:
             raise ValueError(f"No pixel has {self.shape[1]} bytes")
-        if self.rows.stop > MAX_SIDE:
-            raise ValueError(f"No frame has {self.rows.stop} rows")
+        if (stop := self.rows.stop + max(self.offsets, default=0)) > MAX_SIDE:
+            raise ValueError(f"No frame has {stop} rows")
+        if len(self.offsets) not in (0, len(self.blobs)):
+            raise ValueError("Each frame needs one offset")
 
     @property
     def rows(self) -> range:
         return range(self.first_row, self.first_row + self.row_count)
+
+    def level_parts(self) -> list["BandRequest"]:
+        """Requests without offsets, which together ask for the same."""
+        runs = itertools.groupby(zip(self.offsets, self.blobs, strict=False), lambda pair: pair[0])
+        return [
+            BandRequest(self.scan_id, [name for _, name in run], self.shape, self.first_row + offset, self.row_count)
+            for offset, run in runs
+        ]
 
 
 def join_bands(bands: Sequence[Bytes | None]) -> bytes:

@@ -46,6 +46,7 @@ class Geometry(msgspec.Struct, frozen=True, kw_only=True):
     angles_deg: tuple[float, ...] = ()
     turning: tuple[float, float, int] | None = None
     """In their place for a series: the first angle, the step, and the most projections."""
+    helical_rows_per_turn: float | None = None
     fps: float | None = None
     pixel_size_um: float | None = None
     saturation_value: float | None = None

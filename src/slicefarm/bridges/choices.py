@@ -48,7 +48,7 @@ class Choices:
             raise invalid("--stride is for a series. Give --window too.")
         for lender in self.named_lenders:
             scan_path(lender)
-        angles_deg = tuple(range(len(self.recipe.get("shifts_px", ())) or 1))
+        angles_deg = tuple(step / 1000 for step in range(len(self.recipe.get("shifts_px", ())) or 1))
         ScanSettings(  # Of the size that allows the most.
             rows=MAX_SIDE,
             columns=min(max(self.recipe.get("slice_width") or MAX_SIDE, 2), MAX_SIDE),
@@ -124,6 +124,7 @@ class Choices:
             columns=scan.shape.columns,
             dtype=scan.shape.dtype,
             **self._rotation(geometry),
+            helical_rows_per_turn=self.recipe.get("helical_rows_per_turn", geometry.helical_rows_per_turn),
             darks=darks,
             flats=flats,
             flat_value=None if flats else flat_value,

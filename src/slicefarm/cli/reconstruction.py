@@ -17,6 +17,7 @@ from slicefarm.cli.flags import flag_of, row_range
 from slicefarm.cli.progress import progress_bars
 from slicefarm.cli.reports import printable, tell, warn
 from slicefarm.local.computation import Computation, shape_of
+from slicefarm.model.bands import Bands
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.paths import exists, is_dir, is_file
 from slicefarm.model.recipe import (
@@ -46,7 +47,7 @@ class Reconstruction:
 
     def rows(self, text: str, trust_angles: bool) -> None:
         first = self.scan.volume(0).settings
-        rows = first.slices_of(*row_range(text, first.rows))
+        rows = first.slices_of(*row_range(text, first.volume_rows))
         size_bytes = self.scan.settings.windowing.count * len(rows) * first.slice_bytes
         with self._npy(for_sweep=False, size_bytes=size_bytes) as npy:
             made = self._here.rows(rows, trust_angles, functools.partial(_write, npy), size_bytes)
@@ -68,7 +69,7 @@ class Reconstruction:
             untimed = msgspec.structs.replace(settings, steps=[Step(it.name, it.values) for it in settings.own_steps])
             pictures = Pictures(folder, printable(str(self.file.resolve())), sweep, msgspec.to_builtins(untimed))
             settings, count, flaws = sweep.applied_to(settings), len(sweep.numbers), list[Flaws]()
-            band = settings.with_margins(settings.slices_of(row, row + 1))
+            band = Bands.of(settings, settings.slices_of(row, row + 1), sweep).rows
             with self._here.by_bands(self.scan, band, count * settings.slice_bytes) as source:
                 found = search.by_value if search else ()
                 slices = engine.reconstruct_sweep(settings, source.read_band, self.threads, sweep, flaws.append, found)

@@ -82,6 +82,7 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         ["Centre", _center(recipe, status)],
         ["Tilt", f"{settings.tilt_deg:g} degrees are corrected" if settings.tilt_deg else ""],
         ["Shifts", "undone" * bool(settings.shifts_px)],
+        ["Helix", _helix(recipe)],
         ["Lens", "its distortion is undone" * bool(settings.distortion)],
         ["Binning", f"{settings.bin} x {settings.bin}" if settings.bin > 1 else ""],
         ["Filter", settings.filter + ", sharp" * settings.sharp + ", with ring removal" * settings.remove_rings],
@@ -99,7 +100,7 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
             facts.append(["Uses", f"{kind} {runs(recipe.origin.numbers(kind, used) if recipe.origin else list(used))}"])
     if origin := recipe.origin:
         first = recipe.first_slice * settings.bin
-        last = first + (settings.bin if origin.asked.sweep else settings.rows) - 1
+        last = first + (settings.bin if origin.asked.sweep else settings.volume_rows) - 1
         facts.append(
             ["Re-run of", f"{origin.scan}, " + (f"rows {first} to {last}" if last > first else f"row {first}")]
         )
@@ -187,6 +188,11 @@ def _state(status: ScanStatus) -> str:
 
 def _health(healthy: bool, draining: bool, empty: bool, trouble: str = "") -> str:
     return ("FAILING" if trouble else "up" if healthy else "DOWN") + (", drained" if empty else ", draining") * draining
+
+
+def _helix(recipe: Recipe) -> str:
+    rise, first = recipe.settings.helical_rows_per_turn, recipe.helical_first_row
+    return f"{rise:g} rows a turn, and slice 0 is row {first} of the first projection" if rise else ""
 
 
 def _center(recipe: Recipe, status: ScanStatus) -> str:

@@ -83,7 +83,7 @@ async def rerun(
     async def run(one: str) -> None:
         own = replace(asked, angles_deg=await _even_angles(client, one, angle_range)) if angle_range else asked
         if rows is not None:
-            own = replace(own, row_range=row_range(rows, (await client.recipe(one)).detector.rows))
+            own = replace(own, row_range=row_range(rows, (await client.recipe(one)).detector.volume_rows))
         done = await _run_again(client, one, names[one], own, bars)
         lost = " It is INCOMPLETE: it does without frames that never came." * done.incomplete
         told = f"All {done.final_slices:,} slices of {done.name} are final.{lost}"
@@ -150,7 +150,7 @@ async def sweep(
         own_name = own_name.replace("/", "-")
     if row is None:
         is_sweep = made.origin and made.origin.asked.sweep
-        row = made.first_slice * made.settings.bin + (0 if is_sweep else made.settings.rows // 2)
+        row = made.first_slice * made.settings.bin + (0 if is_sweep else made.settings.volume_rows // 2)
     planned = listed_sweep(row, *listed) if listed else plan_sweep(made.detector, row, around, width, step)
     folder = out or Path(f"{own_name[:50]}-{planned.setting or 'sweep'}-{row}")
     pictures = Pictures(folder, f"{scan} ({made.id})", planned, recipe | {"incomplete": incomplete})

@@ -17,6 +17,7 @@ _MOST_BYTES = 1 << 26
 _OF_ITS_FRAMES = {
     "turn",
     "shifts_px",
+    "helical_rows_per_turn",
     *(name for name, (kind, about) in SETTINGS.items() if (kind, about.panel) == (Numbers, FRAMES)),
 }
 _OFF = {"paganin": 0.0, **dict.fromkeys(("distortion", "beam_hardening", "steps"), ())}

@@ -81,7 +81,7 @@ class FlatField(NamedTuple):
             counts[row] = (marked | (starved & ~opaque) | ~np.isfinite(lines)).sum(axis=0)
         return np.asarray(counts * ~np.isnan(self.gain))
 
-    def part(self, rows: slice) -> "FlatField":
+    def part(self, rows: slice | np.ndarray) -> "FlatField":
         return FlatField(*(table[rows] for table in self))
 
     def lit(self) -> list[range]:

@@ -10,6 +10,7 @@ from slicefarm.engine.running_sum import sum_bytes
 from slicefarm.engine.sectors.bounds import PAIRS
 from slicefarm.engine.sectors.bundle import INNER_SAMPLES, core_samples
 from slicefarm.engine.sectors.wobble import group_size
+from slicefarm.engine.steps.detector import ROWS_AT_ONCE
 from slicefarm.engine.verdicts import READING
 from slicefarm.model.recipe import Origin
 from slicefarm.model.scan import ScanSettings
@@ -28,6 +29,8 @@ from slicefarm.model.steps import at_stage
 
 _FIELD_BYTES, _STRIPES_BYTES = 128, 1400
 """For each pixel of a line: its flat field, and the work of finding its stripes."""
+_PIXEL_BYTES = 32
+"""For the tables of each pixel that a helix passes over."""
 _JUDGING_BYTES = 40
 """For each pixel by which darks and flats are compared."""
 _FACTORS_BYTES = 16
@@ -78,6 +81,11 @@ class Footprint(NamedTuple):
         one_sum_bytes += settings.slice_bytes * bool(at_stage(settings.own_steps, "slice"))
         margins = min(2 * settings.margin_rows, (origin or settings).rows // settings.bin - 1)
         tables_bytes = _ANGLE_BYTES * settings.angles * (settings.angles > _MANY_ANGLES)
+        if settings.helix:  # Its lines pass over all the detector's rows, whose flats are held packed too.
+            pixel_bytes = references * (exposure_bytes + settings.bin * settings.row_bytes) + _PIXEL_BYTES * columns
+            passed_bytes = settings.helix.rows * pixel_bytes + min(ROWS_AT_ONCE, settings.helix.rows) * judging_bytes
+            is_for_each = origin and origin.asked.sweep and origin.asked.sweep.setting
+            tables_bytes, one_sum_bytes = tables_bytes + passed_bytes, one_sum_bytes + passed_bytes * bool(is_for_each)
         if not (sweep := origin and origin.asked.sweep):
             resident_bytes = max(line_bytes if margins else held_bytes, opening_bytes) + int(_IN_USE * one_sum_bytes)
             return cls(

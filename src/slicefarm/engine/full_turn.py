@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from slicefarm.engine.angles import SAME_DIRECTION_DEG, angle_weights, without_jitter
-from slicefarm.model.errors import Problem
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.phase import check_optics
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import CENTRED_WITHIN, HARMLESS_GAP_DEG, OVERLAP_FROM_ARC_DEG
@@ -23,6 +23,17 @@ def check_geometry(settings: ScanSettings) -> None:
     check_optics(settings, settings.columns)
     settings.require_plain_turn()
     settings.geometry.require_unfolded()
+    if settings.helical_slices:
+        raise invalid("Only a re-run has helical_slices. Leave it out.")
+    if helix := settings.helix:
+        helix.require_volume()
+        for some in helix.windows:
+            blanks = [number for number in settings.blank_projections or () if number in some]
+            if len({settings.angles_deg[number] for number in (*settings.used_within(some), *blanks)}) < 2:
+                raise invalid(
+                    f"With this helical_rows_per_turn, some slices are seen only by projections {some[0]:,} to "
+                    f"{some[-1]:,}. skip_projections and pick_projections must leave two angles of those."
+                )
     if settings.center is not None:
         check_axis(settings, settings.center)
 

@@ -13,6 +13,7 @@ from slicefarm.engine.full_turn import check_geometry
 from slicefarm.engine.running_sum import sum_bytes
 from slicefarm.engine.sectors.bundle import BUNDLE
 from slicefarm.engine.steps.trial import with_tried_steps
+from slicefarm.engine.summing import equal_runs
 from slicefarm.engine.sweeps import Sums
 from slicefarm.engine.threads import Threads
 from slicefarm.model.errors import invalid
@@ -106,12 +107,16 @@ def _slices(
 
 
 def _fed(sums: Sums, settings: ScanSettings, read_band: ReadBand) -> Sums:
-    at_once = max(1, READ_BYTES // (len(sums.band) * settings.row_bytes))
     for kind in FRAME_KINDS:
+        at_once = max(1, READ_BYTES // ((height := sums.bands.height_of(kind)) * settings.row_bytes))
         for indices in _pieces(range(settings.count(kind)), at_once):
-            if len(frames := read_band(kind, indices, sums.band)) != len(indices):
-                raise invalid(f"Asked for {len(indices)} {kind} from {indices.start} on, but got {len(frames)}.")
-            sums.add(kind, frames)
+            runs = list[np.ndarray]()
+            for some, rows in equal_runs(sums.bands.of_frame(kind, index) for index in indices):
+                shape = len(numbers := indices[some]), height, settings.columns
+                runs.append(frames := read_band(kind, numbers, rows) if rows else np.zeros(shape, settings.dtype))
+                if len(frames) != len(numbers):
+                    raise invalid(f"Asked for {len(numbers)} {kind} from {numbers.start} on, but got {len(frames)}.")
+            sums.add(kind, np.concatenate(runs) if runs[1:] else runs[0])
     return sums
 
 

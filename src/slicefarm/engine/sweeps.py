@@ -11,10 +11,12 @@ from slicefarm.engine.chosen import ReadBand
 from slicefarm.engine.rounding import Rounded
 from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.sectors.sector_sum import Closed, SectorSum
-from slicefarm.engine.steps.corrector import Corrector, behind_the_seam
+from slicefarm.engine.steps.corrector import Corrector, behind_the_seam, calibration_for, storeys_of
+from slicefarm.engine.steps.stages import within
 from slicefarm.engine.summing import equal_runs
 from slicefarm.engine.sums_memory import KeptSector
 from slicefarm.engine.threads import Threads
+from slicefarm.model.bands import Bands
 from slicefarm.model.engines import AsIn09
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import CHECK_THE_CENTER, CenterSearch, Flaws, Sweep
@@ -67,7 +69,9 @@ def _reading_runs_once(read_band: ReadBand) -> ReadBand:
 
 def _has_shares(settings: ScanSettings, center: float) -> bool:
     """Sectors about such centres and about others have different rays, and so cannot share a sum."""
-    return is_off_middle(settings, center) and in_sectors(settings.changed({"center": center}))
+    return is_off_middle(settings, center) and (
+        bool(settings.helix) or in_sectors(settings.changed({"center": center}))
+    )
 
 
 class Sums:
@@ -87,35 +91,40 @@ class Sums:
         exact: Collection[int] = (),
     ) -> None:
         own = range(sweep.row // settings.bin, sweep.row // settings.bin + 1) if sweep else slices
-        self.band = settings.with_margins(own)
+        self.bands = Bands.of(settings, own, sweep)
         """The rows that `add` takes. A sweep's are those that its widest value needs, whichever values are here."""
         self._places: dict[int, tuple[RunningSum | SectorSum, int]] = {}
         self._correctors: dict[RunningSum | SectorSum, Corrector] = {}
 
-        def begin(some: range, one: ScanSettings, rows: int, first: int, centers: Sequence[float] = ()) -> None:
+        def begin(some: range, one: ScanSettings, rows: range, centers: Sequence[float] = ()) -> None:
             kind = SectorSum if not exact and in_sectors(one) else RunningSum
-            summed = settings if centers and isinstance(one, AsIn09) else one
-            part = kind(behind_the_seam(one) if one.corrections else summed, rows, threads, first, centers)
+            parts = list[RunningSum | SectorSum]()
             if one.corrections:
-                center = settings.center if centers else one.center
-                self._correctors[part] = Corrector(one, range(first, first + rows), threads, part, center)
-            self._places |= {number - slices.start: (part, row) for row, number in enumerate(some)}
+                center, calibration = settings.center if centers else one.center, calibration_for(one, rows)
+                for run, storey in storeys_of(one, rows):
+                    parts.append(part := kind(behind_the_seam(storey), len(run), threads, run.start, centers))
+                    self._correctors[part] = Corrector(storey, run, threads, part, center, calibration)
+            else:
+                summed = settings if centers and isinstance(one, AsIn09) else one
+                parts.append(kind(summed, len(rows), threads, rows.start, centers))
+            places = ((part, row) for part in parts for row in range(part.count))
+            self._places |= {number - slices.start: place for number, place in zip(some, places, strict=True)}
 
         for some in [slices[first : last + 1] for first, last in runs_of(sorted(exact))] or [slices]:
             if not sweep:
-                begin(some, settings, len(some), some.start)
+                begin(some, settings, some)
             elif not sweep.setting:
                 for alike, _ in equal_runs(_has_shares(settings, sweep.centers[number]) for number in some):
                     centers = [sweep.centers[number] for number in some[alike]]
                     nearest = min(centers, key=lambda center: abs(2 * center + 1 - settings.columns))
                     one = settings.changed({"center": nearest}).as_wide_as(settings)
-                    begin(some[alike], one, 1, own.start, centers)
+                    begin(some[alike], one, own, centers)
             else:  # Each value needs a sum of its own, with the margins that suit it.
                 for number in some:
                     one = sweep.at(settings, sweep.values[number])
                     if found:  # The slices of a sweep have one width.
                         one = replace(one, center=found[number]).as_wide_as(settings)
-                    begin(range(number, number + 1), one, 1, own.start)
+                    begin(range(number, number + 1), one, own)
         self._references: list[tuple[FrameKind, np.ndarray]] | None = None
         """Kept until the first projection shows which rows plainly need the exact pass."""
         can_begin = settings.center is not None and (has_linear_flats(settings) or not late_flats(settings))
@@ -127,13 +136,18 @@ class Sums:
             self._references = []
             self._exact_sum = functools.partial(RunningSum, settings, len(slices), threads, slices.start)
 
+    @property
+    def band(self) -> range:
+        """Of every frame, unless the scan is helical."""
+        return self.bands.rows
+
     @functools.cached_property
     def _parts(self) -> list[RunningSum | SectorSum]:
         return list(dict.fromkeys(part for part, _ in self._places.values()))
 
     def add(self, kind: FrameKind, frames: np.ndarray) -> None:
-        if frames.shape[1] != len(self.band):
-            raise ValueError(f"Expected frames of {len(self.band)} rows, not {frames.shape[1]}.")
+        if frames.shape[1] != (height := self.bands.height_of(kind)):
+            raise ValueError(f"Expected frames of {height} rows, not {frames.shape[1]}.")
         if self._references is not None and kind == "projections":
             self._feed(self._parts[0], kind, frames[:0])
             self._begin_exact_rows(self._parts[0].hopeless_rows(), self._references)
@@ -144,9 +158,12 @@ class Sums:
             self._references.append((kind, frames.copy()))
 
     def _feed(self, part: RunningSum | SectorSum, kind: FrameKind, frames: np.ndarray) -> None:
-        taker = self._correctors.get(part, part)
-        if not (isinstance(part, SectorSum) and part.has_strayed):
-            taker.add(kind, frames[:, taker.band.start - self.band.start :][:, : len(taker.band)])
+        if isinstance(part, SectorSum) and part.has_strayed:
+            return
+        if corrector := self._correctors.get(part):
+            corrector.add(kind, frames, self.bands)
+        else:
+            part.add(kind, frames[:, within(part.band, self.bands.rows)])
 
     def _begin_exact_rows(self, rows: list[int], references: list[tuple[FrameKind, np.ndarray]]) -> None:
         """Only if all need it, as for a full turn beside a slit. Otherwise two kinds of sums would need memory."""

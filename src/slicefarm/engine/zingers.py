@@ -23,8 +23,12 @@ class Zingers:
         self._before = np.zeros((1, len(field.gain), field.gain.shape[1] + 2 * REACH), np.float32)
         """The last projection's roots, padded."""
 
-    def removed(self, frames: np.ndarray) -> np.ndarray:
-        """A copy of the next projections, (frame, row, column), with each zinger replaced by the median around it."""
+    def removed(self, frames: np.ndarray, field: FlatField | None = None) -> np.ndarray:
+        """A copy of the next projections, (frame, row, column), with each zinger replaced by the median around it.
+
+        Give their `field` if their lines have moved to other rows.
+        """
+        self._field = field or self._field
         frames, step = frames.copy(), max(1, PASS_PIXELS // self._before.size)
         for start in range(0, len(frames) if frames.shape[2] > 2 * REACH else 0, step):
             self._mend(frames[start : start + step])

@@ -73,7 +73,7 @@ async def export_frames_async(
     origin = recipe.origin
     if origin and origin.asked.sweep:
         raise invalid(f"{scan} is a sweep, which has no one recipe to record. Export the frames of {origin.scan}.")
-    if origin and recipe.settings.margin_rows and recipe.settings.rows < origin.rows:
+    if origin and recipe.settings.margin_rows and recipe.settings.volume_rows < recipe.detector.volume_rows:
         raise invalid(f"{scan} is made from more rows than its own. Export those of {origin.scan}.")
     owner = await name_now(client, origin.scan, origin.scan_id) if origin else own
     lender = await name_now(client, origin.lender, origin.lender_id) if origin and origin.lender else None

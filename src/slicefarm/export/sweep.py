@@ -32,7 +32,7 @@ _ABOUT = "sweep.txt"
 
 def plan_sweep(settings: ScanSettings, row: int | None, around: float | None, width: float, step: float) -> Sweep:
     """Centres up to `width` to each side of `around`, as far as a re-run could use them."""
-    rows, last = range(settings.rows), settings.columns - 1
+    rows, last = range(settings.volume_rows), settings.columns - 1
     if not (_FINEST_STEP <= step < math.inf and 0 <= width < math.inf):
         raise invalid(f"A sweep needs a width of 0 or more and a step of {_FINEST_STEP} or more.")
     if around is None:

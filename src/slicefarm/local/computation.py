@@ -27,6 +27,7 @@ from slicefarm.engine.steps.trial import with_tried_steps
 from slicefarm.local.limits import raise_open_file_limit
 from slicefarm.model.errors import invalid
 from slicefarm.model.flaws import total_flaws
+from slicefarm.model.helix import NAME as HELICAL
 from slicefarm.model.recipe import (
     SOFTWARE,
     CenterSearch,
@@ -73,8 +74,10 @@ def reconstruct(
         engine.Threads(usable_cores() if threads is None else threads) as pool,
     ):
         first = guard.source.volume(0).settings
-        if not isinstance(rows, slice) or (chosen := range(first.rows)[rows]).step != 1 or not chosen:
-            raise invalid(f"rows is {rows}. Give a slice with some of the {first.rows} rows, such as slice(60, 80).")
+        if not isinstance(rows, slice) or (chosen := range(first.volume_rows)[rows]).step != 1 or not chosen:
+            raise invalid(
+                f"rows is {rows}. Give a slice with some of the {first.volume_rows} rows, such as slice(60, 80)."
+            )
         here = Computation(str(path), guard.source, pool, Path(tempfile.gettempdir()))
         made = here.rows(first.slices_of(chosen.start, chosen.stop), choices.trust_angles, keep)
         guard.confirm()
@@ -134,7 +137,7 @@ class Computation:
         """Searches for the centre, unless it is known. `opened` is a source of all the rows, if there is one."""
         if (settings := self.scan.settings).center is not None:
             return settings, None
-        if sweep and sweep.moves_center:
+        if sweep and (sweep.moves_center or (sweep.setting == HELICAL and not settings.helix)):
             settings = sweep.applied_to(settings)
         first = self.scan.volume(0)
         with contextlib.nullcontext(opened) if opened else self.by_bands(first, range(settings.rows)) as source:
@@ -165,7 +168,7 @@ class Computation:
         found = warnings_about(settings.volume(0), search, flaws, 1 if asked.sweep else count)
         return Recipe(
             id=uuid.uuid4().hex,
-            settings=msgspec.structs.replace(settings, rows=count * size),
+            settings=settings.with_slices(count),
             engine=engine_with(engine.fingerprint(), settings.own_steps),
             software=SOFTWARE,
             search=search,

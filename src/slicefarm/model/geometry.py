@@ -1,14 +1,20 @@
-"""Where on the detector a slice's line is, in each projection: by the axis's tilt, the sample's shift and the lens.
+"""Where on the detector a slice's line is, in each projection: by the axis's tilt, the sample's moves and the lens.
 
 A line keeps the detector's columns, and climbs at right angles to the axis. The shift moves it, and the lens bends it.
 Everything here is in binned pixels. engine/steps/native/move.h has the same map, pixel by pixel.
+
+A helix moves each projection's band by whole rows, so that its rows are numbered like the slices, and may be negative.
+The rest of a row is one more shift.
 """
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
+from slicefarm.model.helix import Helix, helix_for
 from slicefarm.model.lens import Lens
 from slicefarm.model.processing import Processing
+from slicefarm.model.steps import most_margin
 
 _PLACES = 32
 """Along a line, at which its bow is looked for."""
@@ -27,21 +33,41 @@ class Geometry(NamedTuple):
     lens: Lens | None
     is_mapped: bool
     """A tilt alone is the same in all frames, and keeps the columns. So it is more cheaply undone in the counts."""
+    helix: Helix | None
+    beyond: int
+    """Steps need lines up to so far from one that is in view."""
 
     @classmethod
-    def of(cls, recipe: Processing, rows: int, columns: int) -> "Geometry":
+    def of(cls, recipe: Processing, rows: int, columns: int, angles_deg: Sequence[float]) -> "Geometry":
         """For a detector of that size, before binning."""
         size, shifts = recipe.bin, zip(*(recipe.shifts_px or [(0, 0)]), strict=True)
         sideways, along = ((min(some) / size, max(some) / size) for some in shifts)
         climb = columns / size / 2 * math.tan(math.radians(abs(recipe.tilt_deg)))
         lens = recipe.lens and recipe.lens.binned(size)
-        return cls(rows // size, columns // size, climb, sideways, along, lens, recipe.is_mapped)
+        rise = recipe.helical_rows_per_turn
+        helix = helix_for(rise / size, angles_deg, rows // size) if rise else None
+        return cls(
+            rows // size,
+            columns // size,
+            climb,
+            sideways,
+            along,
+            lens,
+            recipe.is_mapped,
+            helix,
+            most_margin(recipe.own_steps),
+        )
 
-    def rows_for(self, lines: range) -> range:
-        """Those that these lines pass through in any projection. An edge's row stands in for all beyond it."""
+    def rows_for(self, lines: range, margin: int = 0) -> range:
+        """Those that these lines pass through in any projection, and so many more on each side.
+
+        An edge's row stands in for all beyond it.
+        """
         top, bottom = self._reach(lines.start, lines.stop - 1)
+        if self.helix:
+            return range(top - margin, bottom + 1 + margin)
         top, bottom = (min(top, self.rows - 1 - _TAPS), max(bottom, _TAPS)) if self.is_mapped else (top, bottom)
-        return range(max(0, top), min(self.rows, bottom + 1))
+        return range(max(0, top - margin), min(self.rows, bottom + 1 + margin))
 
     @property
     def margin_rows(self) -> int:
@@ -61,9 +87,21 @@ class Geometry(NamedTuple):
             margin = math.ceil(self.climb) + 1 if self.climb else 0
             return first - margin, last + margin
         top, bottom = first - self.climb + self.along[0], last + self.climb + self.along[1]
-        if lens := self.lens:
-            left, width = self.sideways[0], self.columns - 1 + self.sideways[1] - self.sideways[0]
-            places = [left + width * step / _PLACES for step in range(_PLACES + 1)]
-            top = min(lens.row_seen(top, column) for column in places) - 0.5
-            bottom = max(lens.row_seen(bottom, column) for column in places) + 0.5
+        bottom += bool(self.helix)
+        if (lens := self.lens) and self.helix:  # Each line passes over the whole lens.
+            up, down = lens.bows(
+                _places(self.along[0] - self.beyond, self.rows + self.along[1] + self.beyond), self._columns
+            )
+            top, bottom = top + up - 1, bottom + down + 1
+        elif lens:
+            top = min(lens.row_seen(top, column) for column in self._columns) - 0.5
+            bottom = max(lens.row_seen(bottom, column) for column in self._columns) + 0.5
         return math.floor(top) - _TAPS, math.ceil(bottom) + _TAPS
+
+    @property
+    def _columns(self) -> tuple[float, ...]:
+        return _places(self.sideways[0], self.columns - 1 + self.sideways[1])
+
+
+def _places(first: float, last: float) -> tuple[float, ...]:
+    return tuple(first + (last - first) * step / _PLACES for step in range(_PLACES + 1))

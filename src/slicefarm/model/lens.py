@@ -1,5 +1,6 @@
 """A lens's radial distortion, in the form that Discorpy measures it."""
 
+import functools
 import itertools
 import math
 
@@ -30,6 +31,12 @@ class Lens(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def row_seen(self, row: float, column: float) -> float:
         return self.ycenter + (row - self.ycenter) * self.stretch(math.hypot(row - self.ycenter, column - self.xcenter))
+
+    @functools.lru_cache(64)  # noqa: B019
+    def bows(self, rows: tuple[float, ...], columns: tuple[float, ...]) -> tuple[float, float]:
+        """The least and the most by which it moves any of these places towards higher rows."""
+        moves = [self.row_seen(row, column) - row for row in rows for column in columns]
+        return min(0, *moves), max(0, *moves)
 
     def binned(self, size: int) -> "Lens":
         xcenter, ycenter = ((center - (size - 1) / 2) / size for center in (self.xcenter, self.ycenter))

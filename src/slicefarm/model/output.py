@@ -36,11 +36,6 @@ class OutputGeometry:
         return self.columns
 
     @property
-    def slices(self) -> int:
-        """Rows and columns that do not fill a last bin are left out."""
-        return self.rows // self.bin
-
-    @property
     def unbinned_slice_columns(self) -> int:
         return self.slice_width or min(self.view_columns_about(self.center), MAX_SIDE)
 

@@ -61,6 +61,11 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
         Lens | tuple[()] | None, About("A lens's radial distortion, as Discorpy saves it.", off="none", metavar="FILE")
     ] = None
     """These two cut a phantom's error from 0.4 and 0.2 to 0.1. Give them if you have them. See journal/geometry.md."""
+    helical_rows_per_turn: Annotated[
+        float | None,
+        About("The picture moves so far towards higher rows in each 360 degrees. 0 is none.", (-1e5, 1e5), metavar="R"),
+    ] = None
+    """Give it for a helical scan, unless its file records it. See journal/helix.md."""
     bin: Annotated[int, About("Join so many rows and columns into one, for a quick trial. Usually 1.", (1, 8))] = 1
     """At 2, the sums take a third of the time and slices an eighth of the room. It is off because it loses detail. Turn
     it on for trials, and for noisy scans. See journal/binning-and-tilt.md."""
@@ -157,7 +162,7 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_mapped(self) -> bool:
         """Its slices' lines do not keep to the detector's pixels."""
-        return bool(self.shifts_px or self.distortion)
+        return bool(self.shifts_px or self.distortion or self.helical_rows_per_turn)
 
     @property
     def corrections(self) -> list[str]:
@@ -184,7 +189,7 @@ SETTINGS: dict[str, tuple[Any, About]] = {name: get_args(kind) for name, kind in
 """The type of each, and what else is known of it."""
 QUANTITIES = [name for name, (kind, _) in SETTINGS.items() if kind in (float, float | None) and name != "center_guess"]
 """The settings that are real numbers."""
-CORRECTIONS = ("shifts_px", "distortion", "ring_method", "beam_hardening", "steps")
+CORRECTIONS = ("shifts_px", "distortion", "helical_rows_per_turn", "ring_method", "beam_hardening", "steps")
 _MOST_COEFFICIENTS, _MOST_SHIFT = 10, 16_384
 COUNTING = {"flats": ("skip_flats", "closing_flats"), "darks": ("skip_darks",)}
 """The settings that count one kind of frame, and so mean nothing once other frames take its place."""

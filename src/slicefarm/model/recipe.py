@@ -10,6 +10,7 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.helix import NAME as HELICAL
 from slicefarm.model.metadata import ScanMetadata, checked, joined
 from slicefarm.model.output import MAX_SIDE_IN_0_8
 from slicefarm.model.phase import check_optics
@@ -137,7 +138,8 @@ class Sweep(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
 
     def applied_to(self, settings: ScanSettings) -> ScanSettings:
         """Checks it. The middle centre decides the width of all its slices, and the widest margins what is read."""
-        settings.slices_of(self.row, self.row + 1)
+        if self.setting != HELICAL:
+            settings.slices_of(self.row, self.row + 1)
         others = [name for name in QUANTITIES if name != "center"]
         others += ["beam_hardening.POWER", "steps.NAME.KEY"]
         is_other = self.setting != "center" and can_be_swept(self.setting or "")
@@ -152,7 +154,12 @@ class Sweep(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
             raise invalid(f"A sweep has 1 to {most:,} {what}, not {len(self.numbers):,}.")
         if not self.setting:
             return settings.changed({"center": self.centers[len(self.centers) // 2]})
-        # No value's checks or margins depend on the angles, and going through 30,000 for each would take seconds.
+        for value in self.values * (self.setting == HELICAL):
+            if not (helix := (one := self.at(settings, value)).helix):
+                raise invalid(f"A sweep of {HELICAL} cannot have 0, since that scan has another volume.")
+            helix.require_volume()
+            one.slices_of(self.row, self.row + 1)
+        # No other checks or margins depend on the angles, and going through 30,000 for each would take seconds.
         few = {"angles_deg": (0.0,), "turn": None, "skip_projections": (), "shifts_px": settings.shifts_of([0])}
         one_view = settings.first_volume.changed(few)
         each = {value: self.at(one_view, value) for value in self.values}
@@ -208,7 +215,7 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
 
     def as_in_0_10(self) -> "Rerun":
         """Without turning corrections off. No scan had any, and nodes of that release could not read it."""
-        off: dict[str, object] = {name: None for name in CORRECTIONS if getattr(self, name) in ((), "average")}
+        off: dict[str, object] = {name: None for name in CORRECTIONS if getattr(self, name) in ((), "average", 0)}
         return msgspec.structs.replace(self, **off | ({"remove_rings": True} if "ring_method" in off else {}))
 
     def then(self, later: "Rerun") -> "Rerun":
@@ -313,9 +320,14 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
     """Both are of the slices that are final so far."""
     report: Report = msgspec.field(default_factory=Report)
     warnings: list[str] = []
+    helical_first_row: int | UnsetType = UNSET
+    """Of a helical scan: the row of the first projection that slice 0 is. It may be beyond the detector."""
 
     def __post_init__(self) -> None:
         """Results of earlier releases keep their recipes, and their widths."""
+        if helix := self.settings.helix:
+            first_row = (helix.first_row + self.first_slice) * self.settings.bin
+            msgspec.structs.force_setattr(self, "helical_first_row", first_row)
         if self.software.startswith(_WIDE_DESPITE_SKIPS):
             msgspec.structs.force_setattr(self, "settings", self.settings.as_wide_as_in_0_7())
         if self.software.startswith((*_WIDE_DESPITE_SKIPS, "slicefarm 0.8.")) and self.settings.center is not None:
@@ -347,7 +359,9 @@ class Recipe(msgspec.Struct, frozen=True, kw_only=True):
 
 def detector_of(settings: ScanSettings, origin: Origin | None) -> ScanSettings:
     """The settings with all the rows of the frames, of which a re-run may have only some."""
-    return msgspec.structs.replace(settings, rows=origin.rows) if origin and origin.rows != settings.rows else settings
+    if origin and (origin.rows != settings.rows or settings.helical_slices):
+        return msgspec.structs.replace(settings, rows=origin.rows, helical_slices=UNSET)
+    return settings
 
 
 def pretty_json(value: object) -> bytes:

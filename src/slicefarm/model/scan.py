@@ -7,6 +7,7 @@ detector row, (y, x). A *slot* is the place of one frame or slice in its scan, s
 import functools
 import itertools
 import math
+from bisect import bisect_left
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any, Literal, get_args
 
@@ -15,6 +16,7 @@ from msgspec.structs import force_setattr, replace
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.geometry import Geometry
+from slicefarm.model.helix import Helix
 from slicefarm.model.lens import Lens
 from slicefarm.model.metadata import ScanMetadata, checked
 from slicefarm.model.output import MAX_SIDE as MAX_SIDE
@@ -24,7 +26,7 @@ from slicefarm.model.processing import Numbers, Processing, drop_repeats, merged
 from slicefarm.model.selection import runs, turns, turns_across_pauses
 from slicefarm.model.series import MAX_PROJECTIONS as MAX_PROJECTIONS
 from slicefarm.model.series import SERIES_FIELDS, check_series, first_volume_of, volume_of
-from slicefarm.model.steps import Sizes, Step, most_margin, rows_for, widened
+from slicefarm.model.steps import Sizes, Step, most_margin, rows_for
 from slicefarm.model.wedges import arc_deg, missing_wedges
 from slicefarm.model.windowing import Windowing
 
@@ -85,10 +87,13 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     """Likewise, since earlier releases take only a number. `rms_tolerance` is always one."""
     shifts_px: tuple[tuple[float, float], ...] | UnsetType | None = UNSET  # type: ignore[assignment]
     distortion: Lens | tuple[()] | UnsetType | None = UNSET  # type: ignore[assignment]
+    helical_rows_per_turn: float | UnsetType | None = UNSET  # type: ignore[assignment]
     ring_method: Literal["average", "sorting"] | UnsetType | None = UNSET  # type: ignore[assignment]
     beam_hardening: tuple[float, ...] | UnsetType | None = UNSET  # type: ignore[assignment]
     steps: tuple[Step | str, ...] | UnsetType | None = UNSET  # type: ignore[assignment]
     """So do all the `CORRECTIONS`."""
+    helical_slices: int | UnsetType = UNSET
+    """A re-run has only so many. That of any other scan says so by its `rows`."""
     keep_blanks: bool | UnsetType = UNSET
     """The frames are cut from taller ones, whose blanks are skipped already. Zeros in these rows make no blank."""
     measured_angles: bool | UnsetType = UNSET
@@ -158,6 +163,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
                 else f"It goes on at line {self.angles + 1:,}"
             )
             raise invalid(f"shifts_px has {count:,} lines of numbers for the {self.angles:,} projections. {where}.")
+        self._check_helix()
         decay_pixels(self)
         drop_repeats(self)
         self._check_selection()
@@ -206,6 +212,20 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     @functools.cached_property
     def _first_volume(self) -> "ScanSettings":
         return first_volume_of(self)
+
+    def _check_helix(self) -> None:
+        """`check_geometry` has the rest, which a few of a sound scan's projections need not meet."""
+        if rise := self.helical_rows_per_turn:
+            require_within("The size of helical_rows_per_turn", abs(rise), 1e-3, 1e5)
+            others = {"measured_angles": self.measured_angles, "tilt_deg": self.tilt_deg, "turn": self.turn is not None}
+            for name in filter(others.get, others):
+                raise invalid(f"helical_rows_per_turn does not go with {name}. Leave out one of them.")
+        if self.helix and (count := self.helix.slices) * self.bin > MAX_SIDE:
+            raise invalid(
+                f"With this helical_rows_per_turn, the volume has {count * self.bin:,} rows. The most is {MAX_SIDE:,}."
+            )
+        if self.helical_slices is not UNSET:
+            require_within("helical_slices", self.helical_slices, 1, MAX_SIDE)
 
     def _check_selection(self) -> None:
         lists = [(f"skip_{kind}", kind) for kind in FRAME_KINDS]
@@ -348,17 +368,47 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     @functools.cached_property
     def geometry(self) -> Geometry:
-        return Geometry.of(self, self.rows, self.columns)
+        return Geometry.of(self, self.rows, self.columns, self.angles_deg)
+
+    @property
+    def helix(self) -> Helix | None:
+        return self.geometry.helix if self.helical_rows_per_turn else None
+
+    @property
+    def slices(self) -> int:
+        """Rows and columns that do not fill a last bin are left out."""
+        return (self.helical_slices or helix.slices) if (helix := self.helix) else self.rows // self.bin
+
+    @property
+    def volume_rows(self) -> int:
+        """Requests count a volume's rows before binning. They are the detector's, unless the scan is helical."""
+        return self.slices * self.bin if self.helix else self.rows
+
+    def with_slices(self, count: int) -> "ScanSettings":
+        """Those of a re-run that has so many."""
+        if helix := self.helix:
+            return replace(self, helical_slices=UNSET if count == helix.slices else count)
+        return replace(self, rows=count * self.bin)
+
+    def used_within(self, projections: range) -> Sequence[int]:
+        used = self._used_projections
+        return used[bisect_left(used, projections.start) : bisect_left(used, projections.stop)]
+
+    @functools.cached_property
+    def _used_projections(self) -> Sequence[int]:
+        return self.used("projections")
 
     def band_rows(self, slices: float) -> float:
         """About how many rows are read for so many slices."""
         return self.bin * (slices + 2 * self.margin_rows)
 
+    def lines_for(self, slices: range) -> range:
+        """The binned rows that these slices are made from, as the geometry numbers them."""
+        return self.geometry.rows_for(rows_for(self.own_steps, slices, self.slices), self.phase_rows)
+
     def with_margins(self, slices: range) -> range:
-        """The detector's rows that these slices are made from."""
-        rows = widened(
-            self.geometry.rows_for(rows_for(self.own_steps, slices, self.slices)), self.phase_rows, self.slices
-        )
+        """The detector's rows that these slices are made from, in any frame."""
+        rows = self.helix.rows_passed(slices, self.lines_for(slices)) if self.helix else self.lines_for(slices)
         return range(self.bin * rows.start, self.bin * rows.stop)
 
     @property
@@ -366,8 +416,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         return Sizes(self.chosen.angles, self.columns // self.bin, self.slice_columns)
 
     def slices_of(self, first: int, stop: int) -> range:
-        """Those whose bins hold any of these rows of the detector."""
-        if not (0 <= first < stop <= self.rows and first < self.slices * self.bin):
+        """Those whose bins hold any of these `volume_rows`."""
+        if not (0 <= first < stop <= self.volume_rows and first < self.slices * self.bin):
             raise invalid(f"Cannot use rows {first} to {stop - 1}. Choose rows from 0 to {self.slices * self.bin - 1}.")
         return range(first // self.bin, min(math.ceil(stop / self.bin), self.slices))
 
@@ -376,6 +426,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         """Blank projections count, since they are skipped as they come and must not change a slice's width."""
         if self.is_series:
             return self.first_volume.is_full_turn
+        if helix := self.helix:
+            return helix.seen_deg > FULL_TURN_FROM_DEG
         picked = [
             *self.used("projections"),
             *set(self._picked("projections")).intersection(self.blank_projections or ()),

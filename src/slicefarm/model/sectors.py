@@ -52,7 +52,7 @@ def in_sectors(settings: ScanSettings) -> bool:
         return False  # Not until they have all come.
     if settings.columns // settings.bin < least_columns(settings) or settings.rms_tolerance < LEAST_TOLERANCE:
         return False
-    if settings.chosen.angles < LEAST_ANGLES or (settings.ring_strength or 1) > 1:
+    if _about(settings).fewest < LEAST_ANGLES or (settings.ring_strength or 1) > 1:
         return False
     if (guess := assumed_center(settings)) is None and passes(settings) > MOST_PASSES:
         return False
@@ -92,7 +92,8 @@ def half_turns(angles_deg: tuple[float, ...]) -> int:
 def searched_first(settings: ScanSettings) -> int:
     """So many projections may be enough to find the centre. For a wide, steady turn that is not all of them."""
     is_plain = (
-        not (settings.measured_angles or settings.is_series or settings.pick_projections) and settings.turn is None
+        not (settings.measured_angles or settings.is_series or settings.pick_projections or settings.helix)
+        and settings.turn is None
     )
     kept: dict[str, int] = vars(settings)  # Skips do not count, since blank frames may yet add some.
     if "_searched_first" not in kept:
@@ -176,11 +177,16 @@ class _About(NamedTuple):
     is_steady: bool
     is_round: bool
     """They go all round, with no gap."""
+    fewest: int
+    """Projections in any slice."""
 
 
 def _about(settings: ScanSettings) -> _About:
     """It is kept as a cached property would be, since even hashing the angles is too slow for the scheduler."""
     kept: dict[str, _About] = vars(settings)
+    if "_about" not in kept and (helix := settings.helix):  # What holds for all its storeys.
+        fewest, has_opposites = min(map(len, map(settings.used_within, helix.windows))), helix.seen_deg > 180
+        kept["_about"] = _About(helix.seen_deg / 180, has_opposites, False, False, fewest)
     return kept.get("_about") or kept.setdefault("_about", _about_angles(settings.chosen.angles_deg))
 
 
@@ -188,6 +194,6 @@ def _about(settings: ScanSettings) -> _About:
 def _about_angles(angles_deg: tuple[float, ...]) -> _About:
     is_round = (arc := arc_deg(angles_deg)) >= 360 - HARMLESS_GAP_DEG
     if count := abs(half_turns(angles_deg)):
-        return _About(count, count > 1, True, is_round)
+        return _About(count, count > 1, True, is_round, len(angles_deg))
     travel_deg = math.fsum(abs((b - a + 90) % 180 - 90) for a, b in itertools.pairwise(angles_deg))
-    return _About(travel_deg / 180, arc >= OVERLAP_FROM_ARC_DEG, False, is_round)
+    return _About(travel_deg / 180, arc >= OVERLAP_FROM_ARC_DEG, False, is_round, len(angles_deg))

@@ -32,6 +32,8 @@ def check_series(series: "ScanSettings", most_window: int) -> None:
         raise invalid(f"A series takes none of turn, {', '.join(NOT_FOR_SERIES)}.")
     if isinstance(series.shifts_px, Sized) and len(series.shifts_px):
         raise invalid("A series takes no shifts_px, since its projections are not counted. Leave out that, or window.")
+    if series.helical_rows_per_turn:
+        raise invalid("A series takes no helical_rows_per_turn, which makes one volume. Leave out that, or window.")
     require_within("angle_start_deg", series.angle_start_deg or 0, -1e5, 1e5)
     require_within("The size of angle_step_deg", abs(series.angle_step_deg or 0), 1e-6, 360)
     require_within("max_projections", series.max_projections or 0, 1, MAX_PROJECTIONS)

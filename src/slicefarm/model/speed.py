@@ -36,6 +36,7 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
     """Under a `gups` cap, which stands for an engine whose cost follows updates."""
 
     def adding_s(self, settings: ScanSettings, rows: float, angles: float) -> float:
+        angles *= settings.helix.seen_share if settings.helix else 1
         if (sectored := in_sectors(settings)) or late_flats(settings):
             correcting = settings.remove_rings * _WATCHING
         else:

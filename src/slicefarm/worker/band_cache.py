@@ -63,7 +63,7 @@ class BandCache:
             runs = list(self._runs(scan, rows, position))
             is_whole = sum(len(run) for _, run in runs) == len(rows)
             if is_whole and all(parts := [self._checked(scan, position, shelf, run) for shelf, run in runs]):
-                bands[position] = b"".join(parts) if parts[1:] else parts[0]
+                bands[position] = parts[0] if len(parts) == 1 else b"".join(parts)
         return bands
 
     def longest_run(self, scan: KnownScan, rows: range, positions: Sequence[int]) -> range:

@@ -15,10 +15,11 @@ from weakref import WeakKeyDictionary
 import numpy as np
 from numpy.typing import NDArray
 
-from slicefarm.blobs.bands import unpack_bands
+from slicefarm.blobs.bands import unpack_from
 from slicefarm.blobs.heap import warm_heap
 from slicefarm.engine import RunningSum, Threads
 from slicefarm.engine.sums_memory import KeptSector
+from slicefarm.model.bands import Bands
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import Usage
 from slicefarm.model.recipe import Flaws, detector_of
@@ -78,6 +79,7 @@ class _Piece:
     is_bundle: bool = False
     fork: Fork | None = None
     sums: LocalSums | ForkedSums | None = None
+    bands: Bands | None = None
     behind: Future[float] | None = None
     """Closing flats that it takes while an awaited row of another piece goes ahead."""
     error: Exception | None = None
@@ -217,16 +219,24 @@ class Computer:
 
     def _unpacked(self, chunk: ComputeChunk[Pixels], piece: _Piece) -> Iterator[NDArray[np.generic]]:
         """One core unpacks what stays in its cache, as it goes. For a team it is done ahead."""
-        job, band = chunk.job, chunk.job.scan.band(_task_of(chunk.job, piece))
-        rows = range(band.start - job.band.start, band.stop - job.band.start)
-        unpack = partial(
-            unpack_bands, rows=rows, settings=job.scan.settings, room=piece.fork.room if piece.fork else None
-        )
-        if self._cores > 1 and not piece.is_bundle:
-            return self._pool.map(unpack, [chunk.frames])
-        frame_bytes = len(rows) * job.scan.settings.row_bytes
+        job, settings, every = chunk.job, chunk.job.settings, range(len(chunk.frames))
+        piece.bands = bands = piece.bands or job.scan.bands(_task_of(job, piece))
+        height = bands.height_of(chunk.kind)
+
+        def skipped_rows(place: int) -> int | None:
+            own = bands.at(settings, position := chunk.first_position + place)
+            return own.start - job.band_at(position).start if own else None
+
+        def unpack(places: range) -> NDArray[np.generic]:
+            skipped = list(map(skipped_rows, places if bands.starts else places[:1]))
+            frames, room = chunk.frames[places.start : places.stop], piece.fork.room if piece.fork else None
+            return unpack_from(frames, skipped if bands.starts else skipped * len(places), height, settings, room)
+
+        if self._cores > 1 and not piece.is_bundle and height <= job.bands.height:
+            return self._pool.map(unpack, [every])
+        frame_bytes = height * settings.row_bytes
         step = max(1, min(LEAST_CHUNK_ANGLES, ROOM_BYTES // frame_bytes), _CACHED_BYTES // frame_bytes)
-        return (unpack(chunk.frames[start : start + step]) for start in range(0, len(chunk.frames), step))
+        return (unpack(every[start : start + step]) for start in range(0, len(chunk.frames), step))
 
     def _new_sum(self, job: Job[Pixels], piece: _Piece) -> LocalSums | ForkedSums:
         scan, memory = job.scan, self._threads.memory

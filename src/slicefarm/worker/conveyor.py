@@ -61,6 +61,7 @@ class ComputeChunk(Generic[Pixels]):
     is_first: bool = False
     is_last: bool = False
     """Of a pass over the job's frames."""
+    first_position: int = 0
 
 
 @dataclass(eq=False)
@@ -160,7 +161,7 @@ class Conveyor(Generic[Pixels]):
         for job in filter(self._is_next_kept, self.jobs.values()):
             window = job.chunk_angles * (1 + CHUNKS_AHEAD)
             if self.room_bytes() > 0 or (job.computable and job.unfetched[0] < job.position + window):
-                job.fetching.update(positions := job.take_while(partial(self._is_kept, job.scan, job.band)))
+                job.fetching.update(positions := job.take_while(partial(self._keeps, job)))
                 job.crossed.update(positions)
                 return FetchChunk(job, positions, now_s)
         return None
@@ -196,7 +197,7 @@ class Conveyor(Generic[Pixels]):
                 ready = itertools.takewhile(job.staged.__contains__, (position for _, position in alike))
                 frames = [job.staged[position] for position in ready]
                 job.computing += len(frames)
-                return ComputeChunk(job, kind, frames, not start, start + len(frames) == len(job.order))
+                return ComputeChunk(job, kind, frames, not start, start + len(frames) == len(job.order), coming[0][1])
         return None
 
     def chunk_computed(self, chunk: ComputeChunk[Pixels]) -> None:
@@ -342,7 +343,10 @@ class Conveyor(Generic[Pixels]):
         return scan.windows.returning - sum(r.size_bytes for r in self.returns if r.slices and r.job.scan is scan)
 
     def _is_next_kept(self, job: Job[Pixels]) -> bool:
-        return bool(job.unfetched) and self._is_kept(job.scan, job.band, job.order[job.unfetched[0]][1])
+        return bool(job.unfetched) and self._keeps(job, job.order[job.unfetched[0]][1])
+
+    def _keeps(self, job: Job[Pixels], position: int) -> bool:
+        return self._is_kept(job.scan, job.band_at(position), position)
 
     def room_bytes(self) -> float:
         """What is left for staging."""
@@ -397,7 +401,7 @@ class Conveyor(Generic[Pixels]):
         return self._new_job(task, scan, parts, old.staged.copy() if old and old.scan is scan else {})
 
     def _new_job(self, task: Task, scan: KnownScan, parts: list[Part], staged: dict[int, Pixels]) -> Job[Pixels]:
-        band_bytes = max(len(task.rows), len(scan.band(task))) * scan.settings.row_bytes
+        band_bytes = max(len(task.rows), scan.bands(task).height) * scan.settings.row_bytes
         fitting = max(1, int(self._settings.staging_mb * 1e6 / _CHUNKS_IN_STAGING / band_bytes))
         by_size = max(min(_USUAL_CHUNK_ANGLES, fitting), _CHUNK_BYTES // band_bytes)
         chunk_angles = self._settings.chunk_angles or min(_MOST_CHUNK_ANGLES, by_size)

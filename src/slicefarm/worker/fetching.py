@@ -7,10 +7,12 @@ import math
 import random
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
+from functools import partial
 
 from slicefarm.blobs.bands import Band, is_sound, row_shape
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import BandRequest
+from slicefarm.model.bands import Bands
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages.workers import Usage
 from slicefarm.net.complaints import Complaints
@@ -23,6 +25,8 @@ log = logging.getLogger(__name__)
 
 Pixels = Band
 """A job's rows of one frame. They stay packed until they are used."""
+_Rows = range | Callable[[int], range]
+"""Those of all frames, or of the one at each position."""
 
 _LEAST_FROM_THE_ARCHIVE = 8
 _WORTH_A_REQUEST = 1 / 4
@@ -42,6 +46,25 @@ class Fetcher:
         """By store, the bands that it has yet to send."""
         self._complaints = Complaints(log)
 
+    def kept_bands(self, scan: KnownScan, bands: Bands, positions: Sequence[int]) -> dict[int, Pixels]:
+        """A frame that is not needed has an empty one."""
+        runs = itertools.groupby(positions, partial(bands.at, scan.settings))
+        return {at: band for rows, some in runs for at, band in self._cache.get(scan, rows, some).items()}
+
+    async def fetch_bands(
+        self, scan: KnownScan, bands: Bands, positions: Sequence[int], ended: Callable[[list[int]], object] = len
+    ) -> dict[int, Pixels]:
+        """Like `fetch`. Bands that move are not kept, since no other helix could use them."""
+        if bands.starts is None:
+            return await self.fetch(scan, bands.rows, positions, ended)
+        ended(list(found := self.kept_bands(scan, bands, positions)))
+        lacking, first = [at for at in positions if at not in found], scan.settings.position("projections", 0)
+        for position in (at for at in lacking if at < first):  # Each may be a whole frame.
+            found |= await self.fetch(scan, bands.rows, [position], ended)
+        moving = [at for at in lacking if at >= first]
+        await self._fetch_groups(scan, partial(bands.at, scan.settings), moving, found, ended)
+        return found
+
     async def fetch(
         self, scan: KnownScan, rows: range, positions: Sequence[int], ended: Callable[[list[int]], object] = len
     ) -> dict[int, Pixels]:
@@ -54,7 +77,12 @@ class Fetcher:
             parts = await asyncio.gather(*(self.fetch(scan, run, positions) for run in runs))
             whole = (position for position in positions if all(position in part for part in parts))
             return bands | {position: b"".join(part[position] for part in parts) for position in whole}
+        await self._fetch_groups(scan, rows, positions, bands, ended)
+        return bands
 
+    async def _fetch_groups(
+        self, scan: KnownScan, rows: _Rows, positions: list[int], bands: dict[int, Band], ended: Callable[..., object]
+    ) -> None:
         async def fetch_group(store: str, some: list[int]) -> None:
             await self._fetch_group(scan, rows, store, some, bands)
             ended(some)
@@ -62,10 +90,9 @@ class Fetcher:
         by_owner = (some for _, some in itertools.groupby(positions, scan.owner_id))  # A request names one scan.
         groups = [group for some in by_owner for group in self._by_store(scan, some, avoiding=None).items()]
         await asyncio.gather(*(fetch_group(*group) for group in groups))
-        return bands
 
     async def _fetch_group(
-        self, scan: KnownScan, rows: range, store: str, positions: list[int], bands: dict[int, Band]
+        self, scan: KnownScan, rows: _Rows, store: str, positions: list[int], bands: dict[int, Band]
     ) -> None:
         async def attempt(source: str) -> None:
             if not (missing := [position for position in positions if position not in bands]):
@@ -81,12 +108,13 @@ class Fetcher:
             )
 
     async def _read(
-        self, scan: KnownScan, rows: range, store: str, positions: list[int], bands: dict[int, Band]
+        self, scan: KnownScan, rows: _Rows, store: str, positions: list[int], bands: dict[int, Band]
     ) -> None:
         names = list(map(scan.blob_name, positions))
-        request = BandRequest(
-            scan.owner_id(positions[0]), names, shape := row_shape(scan.settings), rows.start, len(rows)
-        )
+        each, shape = [_rows_at(rows, position) for position in positions], row_shape(scan.settings)
+        top = min(own.start for own in each)
+        offsets = [own.start - top for own in each] if callable(rows) else []
+        request = BandRequest(scan.owner_id(positions[0]), names, shape, top, len(each[0]), offsets)
         self._under_way[store] += len(positions)
         try:
             answer = await self._stores.read_bands(store, request, _size_bytes(scan, rows, positions))
@@ -96,10 +124,11 @@ class Fetcher:
         finally:
             self._under_way[store] -= len(positions)
         self._usage.fetched_bytes += sum(map(len, answer))
-        for position, name, band in zip(positions, names, answer, strict=True):
-            if is_sound(name, shape, rows, band):
+        for position, name, own, band in zip(positions, names, each, answer, strict=True):
+            if is_sound(name, shape, own, band):
                 bands[position] = band
-                self._cache.put(scan, rows, request.scan_id, name, band)
+                if not callable(rows):
+                    self._cache.put(scan, rows, request.scan_id, name, band)
             elif band:
                 self._complaints.add(f"Frames from {store} are damaged on the way", name)
         self._cache.fit()
@@ -144,5 +173,9 @@ class Fetcher:
         return {store: positions[edges[turn] : edges[turn + 1]] for turn, store in enumerate(chosen)}
 
 
-def _size_bytes(scan: KnownScan, rows: range, positions: list[int]) -> int:
-    return len(positions) * len(rows) * scan.settings.row_bytes
+def _rows_at(rows: _Rows, position: int) -> range:
+    return rows(position) if callable(rows) else rows
+
+
+def _size_bytes(scan: KnownScan, rows: _Rows, positions: list[int]) -> int:
+    return len(positions) * len(_rows_at(rows, positions[0])) * scan.settings.row_bytes

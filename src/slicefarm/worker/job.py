@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from slicefarm.blobs.batches import slices_per_batch
 from slicefarm.engine.sectors.bundle import BUNDLE
+from slicefarm.model.bands import Bands
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.work import Progress, Task
 from slicefarm.model.messages.workers import Part
@@ -169,8 +170,16 @@ class Job(Generic[Pixels]):
         return self.scan.whole_slices(self.task).start
 
     @functools.cached_property
+    def bands(self) -> Bands:
+        return self.scan.bands(self.task)
+
+    @property
     def band(self) -> range:
-        return self.scan.band(self.task)
+        """Of every frame, unless the scan is helical."""
+        return self.bands.rows
+
+    def band_at(self, position: int) -> range:
+        return self.bands.at(self.settings, position)
 
     @property
     def computable(self) -> bool:
@@ -199,7 +208,7 @@ class Job(Generic[Pixels]):
 
     @property
     def band_bytes(self) -> int:
-        return len(self.band) * self.scan.settings.row_bytes
+        return self.bands.height * self.scan.settings.row_bytes
 
     @property
     def crossing_bytes(self) -> float:

@@ -6,6 +6,7 @@ import itertools
 import math
 from typing import Literal
 
+from slicefarm.model.bands import Bands
 from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.measured import as_measured, less_many_turns
 from slicefarm.model.messages.work import NamedFrames, Task
@@ -179,7 +180,7 @@ class KnownScan:
     @property
     def is_checked(self) -> bool:
         """A series has the report of its volume 0."""
-        return not self.sweep and not (self.placing and self.placing.first_slice)
+        return not (self.sweep or self.settings.helix) and not (self.placing and self.placing.first_slice)
 
     @property
     def detector(self) -> ScanSettings:
@@ -194,9 +195,13 @@ class KnownScan:
     def whole_slices(self, task: Task) -> range:
         return self.origin.whole_slices(self.settings, task.rows) if self.origin else task.rows
 
-    def band(self, task: Task) -> range:
+    def bands(self, task: Task) -> Bands:
         """The detector's rows that are fetched for it."""
-        return self.detector.with_margins(self.whole_slices(task))
+        return Bands.of(self.detector, self.whole_slices(task), self.sweep)
+
+    def band(self, task: Task) -> range:
+        """Of any frame."""
+        return self.bands(task).rows
 
     def frame_order(self, closes_late: bool) -> list[tuple[FrameKind, int]]:
         """Each frame's kind and position, as a sum takes them."""

@@ -276,10 +276,10 @@ class _Worker:
             if chunk.job.unfetched and chunk.share_to_come:
                 self._news.ring()
 
-        self._stage(chunk, await self._fetcher.fetch(chunk.job.scan, chunk.job.band, chunk.positions, crossed))
+        self._stage(chunk, await self._fetcher.fetch_bands(chunk.job.scan, chunk.job.bands, chunk.positions, crossed))
 
     async def _take_kept(self, chunk: FetchChunk[Pixels]) -> None:
-        self._stage(chunk, self._cache.get(chunk.job.scan, chunk.job.band, chunk.positions))
+        self._stage(chunk, self._fetcher.kept_bands(chunk.job.scan, chunk.job.bands, chunk.positions))
 
     def _stage(self, chunk: FetchChunk[Pixels], frames: dict[int, Pixels]) -> None:
         self._hops.passed(chunk.job.scan, "fetched")

@@ -120,7 +120,7 @@ class _Order:
 
     def sketch_within(self, memory_bytes: float) -> tuple[int, int] | None:
         """The most projections for a sketch, and the memory that it then takes. None if there can be no sketch."""
-        if not (stand_ins := self.scan.stand_ins):
+        if not (stand_ins := self.scan.stand_ins) or self.scan.settings.helix:
             return None
         settings, frame_bytes = self.scan.detector, len(self.band) * self.scan.settings.row_bytes
         darks, flats = self.references
@@ -218,7 +218,7 @@ class Previewer:
                 order.assumed.append(_about_center(scan.stand_ins))
             async with self._room.taking(needed_bytes):
                 made = await self._compute(order, functools.partial(self._computer.preview, order.summed, row))
-        elif order.summed or (scan.stand_ins and order.saved["projections"][1:]):
+        elif order.summed or (scan.stand_ins and order.saved["projections"][1:] and not scan.settings.helix):
             raise unavailable(f"It needs more than the {self._room.size_bytes / 1e6:.0f} MB that previews may have.")
         else:
             return

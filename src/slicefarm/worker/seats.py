@@ -51,7 +51,12 @@ def _tall_rows(job: Job[Any], jobs: Collection[Job[Any]], settings: WorkerSettin
     more_bytes = (runs - 1) * Footprint.of(job.scan.settings, job.scan.origin).margins_bytes
     fits = runs == 1 or more_bytes <= min(_MOST_REPEATED * memory_bytes, memory_bytes - planned_bytes(jobs))
     is_tall = runs == 1 or rows >= _LEAST_HEIGHT * job.settings.margin_rows
-    return rows * (fits and is_tall and job.settings.band_rows(rows) * job.settings.row_bytes <= MOST_RUN_BYTES)
+    return rows * (
+        fits
+        and is_tall
+        and max(job.settings.band_rows(rows), len(job.band) * bool(job.settings.helix)) * job.settings.row_bytes
+        <= MOST_RUN_BYTES
+    )
 
 
 def planned_bytes(jobs: Collection[Job[Any]]) -> float:

@@ -120,6 +120,44 @@ def test_a_correction_works_with_other_features(threads, correction, feature, ot
         assert volume(scan, settings, lone, range(3, 4)).tobytes() == whole[3].tobytes()
 
 
+def helical(scan):
+    """A turn and a half of the same sample, whose first slices are those of the scan."""
+    made, rise = scan.made, -0.8 * scan.made.rows
+    angles = np.arange(round(540 / made.angles[1])) * made.angles[1]
+    climbing = Held(made.but(angles=angles, rise=lambda time: 0.8 * (2 * time * angles[-1] / 360 - 1)))
+    turning = {} if scan.settings.is_series else {"angles_deg": tuple(angles)}
+    climbing.settings = replace(scan.settings, **turning, helical_rows_per_turn=rise)
+    return climbing
+
+
+def helical_cases():
+    """Each feature alone, with another, and with another correction."""
+    chance, others = random.Random(0), [name for name in CORRECTIONS if name != "shifts"]
+    features = [name for name in FEATURES if name not in ("series", "tilt")]
+    cases = [(None, feature, "plain") for feature in features]
+    cases += [(None, *chance.sample(features, 2)) for _ in features]
+    return cases + [(other, feature, "plain") for feature, other in zip(features, itertools.cycle(others))]
+
+
+@pytest.mark.parametrize(("correction", "feature", "other"), helical_cases())
+def test_a_helix_works_with_other_features(threads, correction, feature, other):
+    changes, factor, _ = CORRECTIONS.get(correction, ({}, 1, 0))
+    scan = helical(plain := scan_with(feature, other))
+    settings = with_tried_steps(scan.settings.changed(changes), threads.hosts)
+    whole, truth = volume(scan, settings, threads), factor * volume(plain, plain.settings, threads)
+    seen = slice(len(truth) * 2 // 5 * ("half acquisition" in (feature, other)), len(truth))  # For a whole turn.
+    assert error(*(uniform_filter(it[seen], (1, 5, 5)) for it in (whole, truth))) < 0.1
+    with engine.Threads(1) as lone:
+        assert volume(scan, settings, lone, range(5, 6)).tobytes() == whole[5].tobytes()
+
+
+@pytest.mark.parametrize("feature", ["series", "tilt"])
+def test_a_helix_is_refused_with_both_names(feature):
+    with pytest.raises(Problem, match=feature) as refusal:
+        helical(scan_with(feature))
+    assert "helical_rows_per_turn" in refusal.value.detail
+
+
 @pytest.mark.parametrize("correction", CORRECTIONS)
 @pytest.mark.parametrize("feature", ["plain", "sectors", "skips"])
 def test_frames_may_come_in_any_portions_and_previews_between_them(threads, correction, feature):

@@ -34,6 +34,7 @@ class _Optional(msgspec.Struct, rename="pascal"):
     flat_field_value: float = 0.0
     different_flat_exposure: str | None = None
     scan_type: str | None = None
+    rise_px: float | None = msgspec.field(default=None, name="PixelsYPer360Deg")
     stream_scan_type: str | None = None
     interlaced_scan: str | None = None
     interlaced_mode: str | None = None
@@ -49,8 +50,8 @@ class _Optional(msgspec.Struct, rename="pascal"):
 
     @property
     def refusal(self) -> str | None:
-        if self.scan_type == "Helical":
-            return "ScanType is Helical: the sample moves along the axis, so no row of the detector is one slice."
+        if self.scan_type == "Helical" and (self.rise_px is None or not math.isfinite(self.rise_px)):
+            return f"ScanType is Helical, but there is no PixelsYPer360Deg to say how far the sample rises. {_SUBMIT}"
         if self.stream_scan_type is not None:
             return "StreamScanType shows tomoscan's streaming mode, which turns without end and has no scans."
         if self.interlaced_scan == "Yes":
@@ -99,6 +100,7 @@ class Plan:
     dark_value: float | None = None
     flat_value: float | None = None
     """The counts that stand in for darks or flats that the scan does not take."""
+    helical_rows_per_turn: float | None = None
     takes_extra_frames: bool = False
     """tomoscan also takes frames that are no part of the scan, under its labels and in its `ImageMode`."""
     is_triggered: bool = False
@@ -150,6 +152,7 @@ def plan_from(variables: Mapping[str, object], given: Mapping[str, object] | Non
         after={kind: count for kind, count, mode in reversed(phases) if count and mode in ("End", "Both")},
         dark_value=None if "darks" in taken else optional.dark_field_value or None,
         flat_value=None if "flats" in taken else optional.flat_field_value or None,
+        helical_rows_per_turn=-optional.rise_px if optional.scan_type == "Helical" and optional.rise_px else None,
         takes_extra_frames=optional.mcs_prefix is not None or optional.micro_ct == "Yes",
         is_triggered=any((optional.encoder_counts, optional.interlaced_mode, optional.mcs_prefix)),
         notes=("The flats have an exposure of their own (DifferentFlatExposure), and are not scaled.",) * is_unscaled,

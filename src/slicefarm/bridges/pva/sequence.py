@@ -363,6 +363,7 @@ class Sequencer:
         geometry = Geometry(
             angles_deg=() if self._is_series(plan) else plan.angles_deg,
             turning=plan.rotation[:3] if self._is_series(plan) else None,
+            helical_rows_per_turn=plan.helical_rows_per_turn,
             fps=projections.fps,
             dark_value=plan.dark_value,
             flat_value=plan.flat_value,

@@ -12,6 +12,7 @@ from slicefarm.coordinator.core.series.series import Series
 from slicefarm.model.blanks import as_chosen, skipping_blanks
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.flips import require_same_flips
+from slicefarm.model.helix import NAME as HELICAL
 from slicefarm.model.incomplete import doing_without, noting, series_without
 from slicefarm.model.measured import as_measured
 from slicefarm.model.metadata import joined
@@ -104,9 +105,9 @@ def plan_rerun(
     if asked.deadline_s is not None:
         settings = replace(settings, deadline_s=asked.deadline_s)
     if sweep:
-        settings = replace(sweep.applied_to(settings), rows=len(sweep.numbers) * settings.bin)
+        settings = sweep.applied_to(settings).with_slices(len(sweep.numbers))
     elif asked.row_range:
-        settings = replace(settings, rows=len(settings.slices_of(*asked.row_range)) * settings.bin)
+        settings = settings.with_slices(len(settings.slices_of(*asked.row_range)))
     if asked.center is not None or (sweep and sweep.centers):
         settings = replace(settings, notes=without_center_doubts(settings.notes))
     elif settings.center is not None:
@@ -175,7 +176,9 @@ def _tries_centers(asked: Rerun) -> bool:
 def _moves_center(asked: Rerun, scan: Queued, has_other_flats: bool) -> bool:
     tilts = "tilt_deg" in given(asked) or (asked.sweep and asked.sweep.moves_center)
     maps = [(getattr(asked, name), getattr(scan.declared, name) or ()) for name in ("shifts_px", "distortion")]
-    moves = tilts or any(new not in (None, old) for new, old in maps)
+    maps += [(asked.helical_rows_per_turn, scan.declared.helical_rows_per_turn or 0)]
+    becomes_helical = asked.sweep and asked.sweep.setting == HELICAL and not scan.declared.helix
+    moves = tilts or becomes_helical or any(new not in (None, old) for new, old in maps)
     return bool(has_other_flats or asked.angles_deg or moves or _takes_other_projections(asked, scan))
 
 

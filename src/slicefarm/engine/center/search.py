@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from slicefarm.engine.angles import cos_sin
 from slicefarm.engine.bad_projections import verdicts_on
 from slicefarm.engine.center.detail import tested
+from slicefarm.engine.center.helical import level_views
 from slicefarm.engine.center.looks import bad_frames, has_opaque_part, looks_of, may_be_blocked, probes, tamed
 from slicefarm.engine.center.mass import mass_match
 from slicefarm.engine.center.matching import BORNE_OUT, ROW_EVIDENCE, Facing, least_blur
@@ -75,6 +76,8 @@ class _Row(NamedTuple):
 def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
     """`read_band(kind, frames, rows)` gives (frame, row, column). It is called from several threads at once, with
     ascending frames that need not be consecutive. Refuses a half acquisition whose halves show no overlap."""
+    if settings.helix:
+        return _in_a_helix(settings, read_band)
     read_band = reading_unmoved(settings, _reading_exposures_once(read_band))
     count = searched_first(settings)
     early, stands = _early(settings, read_band, count) if count < settings.angles else (None, False)
@@ -87,6 +90,17 @@ def find_center(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
         early = _overruled(early, other.center) if other.wins else _with_rival(early, other.center)
     check_axis(settings, early.center)
     return early
+
+
+def _in_a_helix(settings: ScanSettings, read_band: ReadBand) -> CenterSearch:
+    """The first answer that is sure. Failing that, the first of those with the most rows behind them."""
+    doubted = list[CenterSearch]()
+    for view in level_views(settings, read_band):
+        if not (search := find_center(*view)).doubt:
+            return search
+        doubted.append(search)
+    nothing = no_verdict(settings.columns, "too many projections are skipped")
+    return max(doubted, key=lambda search: len(search.by_row), default=nothing)
 
 
 def _overruled(search: CenterSearch, center: float) -> CenterSearch:

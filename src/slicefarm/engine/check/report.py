@@ -53,7 +53,7 @@ _WORDS: dict[Symptom, tuple[Code, str]] = {
     "turns": (
         "blended_turns",
         "The scan has about {:.0f} turns, and the sample moved or changed between them, so the slices blend several "
-        "time steps. Choose one turn with --turn. A helical scan cannot be reconstructed here.",
+        "time steps. Choose one turn with --turn. For a helical scan, give --helical-rows-per-turn.",
     ),
     "short_arc": (
         "wrong_angles",

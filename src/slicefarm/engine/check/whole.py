@@ -29,6 +29,8 @@ def check_scan(
 
     `packed` says that one row of a frame costs as much as all of them, as in a compressed file.
     """
+    if settings.helix:
+        return []
     return [examine(sinogram, row) for row, sinogram in _read(settings, read_band, rows, packed).items()]
 
 
@@ -40,7 +42,7 @@ def weigh_all_rows(settings: ScanSettings, read_band: ReadBand, slices: range | 
 
 def weighed_frames(settings: ScanSettings) -> dict[FrameKind, list[int]]:
     """The numbers of the frames that `weigh` reads."""
-    if (chosen := settings.chosen).angles < LEAST_PROJECTIONS or chosen.columns < LEAST_COLUMNS:
+    if (chosen := settings.chosen).angles < LEAST_PROJECTIONS or chosen.columns < LEAST_COLUMNS or settings.helix:
         return {}
     places = exposures_of(chosen)
     places["projections"] = spread_over(range(chosen.angles), LEAST_PROJECTIONS)

@@ -1,20 +1,26 @@
 """From a band's counts to its line integrals, with all that belongs to the detector's pixels."""
 
+import functools
 import math
+from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from slicefarm.engine.beam_change import halfway
-from slicefarm.engine.flat_field import FlatField, flat_field
+from slicefarm.engine.flat_field import FlatField, flat_field, no_references
 from slicefarm.engine.medians import middle
-from slicefarm.engine.saturation import clipped_pixels
+from slicefarm.engine.resampling import Resampler
+from slicefarm.engine.saturation import EVERY, clipped_pixels
 from slicefarm.engine.steps import _native
-from slicefarm.engine.verdicts import GOOD, listed
+from slicefarm.engine.summing import equal_runs
+from slicefarm.engine.verdicts import GOOD, READING, listed
 from slicefarm.engine.zingers import Zingers
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 
-_FEW = 10
+_FEW, ROWS_AT_ONCE = 10, 64
 
 
 def transmissions(lines: np.ndarray, out: np.ndarray | None = None) -> np.ndarray:
@@ -34,46 +40,124 @@ def few_exposures(settings: ScanSettings) -> dict[FrameKind, list[int]]:
     return {kind: list(some[:: math.ceil(len(some) / _FEW)]) for kind, some in used.items() if some}
 
 
-class Detector:
-    """The frames are binned already, and are only those that the settings use."""
+def resampler_of(settings: ScanSettings, lines: range, band: range) -> Resampler:
+    """A map has the tilt."""
+    return Resampler(
+        replace(settings, tilt_deg=0) if settings.is_mapped and settings.tilt_deg else settings, lines, band
+    )
 
-    def __init__(self, settings: ScanSettings, darks: np.ndarray, flats: np.ndarray) -> None:
-        self._settings = settings
-        field, self._verdicts, self._saturated = flat_field(settings.chosen, darks, flats)
-        good = self._verdicts["flats"] == GOOD
-        self.field, self._change = halfway(settings, field, flats, good)
-        self._zingers = Zingers(self.field) if settings.remove_zingers else None
-        self._noise = np.zeros_like(field.gain)
+
+class _Pixels(NamedTuple):
+    """Each begins with the axis of the rows."""
+
+    dark: np.ndarray
+    gain: np.ndarray
+    ceiling: np.ndarray
+    change: np.ndarray
+    """The logarithm of the opening beam over the closing one."""
+    noise: np.ndarray
+    saturated: np.ndarray
+    on_darks: np.ndarray
+    on_flats: np.ndarray
+
+
+class Calibration:
+    """What the darks and flats say of these `lines`, which are in the detector's rows `band`. Sums may share it."""
+
+    def __init__(self, settings: ScanSettings, lines: range, band: range) -> None:
+        self.lines, self.band, self._resampler = lines, band, resampler_of(settings, lines, band)
+        self._settings, self._given = self._resampler.settings, dict.fromkeys(FRAME_KINDS, 0)
+        self._exposures = no_references(len(lines), self._settings.columns)
+
+    def add(self, kind: FrameKind, first: int, frames: np.ndarray) -> None:
+        """Those that it has already are passed over."""
+        if first == self._given[kind]:
+            self._given[kind] += len(frames)
+            wanted = np.isin(range(first, first + len(frames)), self._settings.used(kind))
+            self._exposures[kind].append(self._resampler(frames[wanted]))
+
+    @functools.cached_property
+    def pixels(self) -> _Pixels:
+        """A helix passes over all rows, whose scratch space would be too much at once."""
+        assert self._given["flats"] == self._settings.flats, "Corrections need all flats first."
+        exposures, self._exposures = self._exposures.values(), {}
+        blocks = (np.s_[:, row : row + ROWS_AT_ONCE] for row in range(0, len(self.lines), ROWS_AT_ONCE))
+        parts = [self._of(*(np.concatenate([it[rows] for it in some]) for some in exposures)) for rows in blocks]
+        return _Pixels(*map(np.concatenate, zip(*parts, strict=True)))
+
+    @property
+    def field(self) -> FlatField:
+        return FlatField(*self.pixels[:3])
+
+    def _of(self, darks: np.ndarray, flats: np.ndarray) -> _Pixels:
+        field, verdicts, saturated = flat_field(self._settings.chosen, darks, flats)
+        good = verdicts["flats"] == GOOD
+        field, change = halfway(self._settings, field, flats, good)
+        noise = np.zeros_like(field.gain)
         if len(flats) > 1:
             last = flats[np.argsort(good, axis=0, kind="stable")[-2:], np.arange(flats.shape[1])]
-            change = np.subtract(*self.field.logarithms(last))
-            self._noise = (change - middle(change)).clip(-1, 1) * np.float32(0.5) * (good.sum(axis=0) > 1)[:, None]
+            apart = np.subtract(*field.logarithms(last))
+            noise = (apart - middle(apart)).clip(-1, 1) * np.float32(0.5) * (good.sum(axis=0) > 1)[:, None]
+        logarithms = change.logarithms if change else noise[:, :0]
+        return _Pixels(*field, logarithms, noise, saturated, verdicts["darks"].T, verdicts["flats"].T)
+
+
+class Detector:
+    """The frames are binned already, and are only those that the settings use.
+
+    `places` are (projection, line): where each line is among the calibration's.
+    """
+
+    def __init__(self, settings: ScanSettings, calibration: Calibration, places: np.ndarray) -> None:
+        self._settings, self._pixels, self._places = settings, calibration.pixels, places
+        self._shares = ((np.array(settings.used("projections")) + 0.5) / settings.angles - 0.5).astype(np.float32)
+        self._field, self._middle = calibration.field.part, places[len(places) // 2]
+        self.field = self._field(self._middle)
+        """In the middle of those projections."""
+        self._saturated = self._pixels.saturated[self._middle]
+        self._zingers = Zingers(self.field) if settings.remove_zingers else None
 
     def cleaned(self, first: int, frames: np.ndarray) -> np.ndarray:
         """Takes the projections in order."""
-        self._saturated = np.maximum(self._saturated, clipped_pixels(first, frames, self.field.ceiling).max(axis=0))
-        return self._zingers.removed(frames) if self._zingers else frames
+        ceilings = self._pixels.ceiling[self._places[first:][: len(frames)]][-first % EVERY :: EVERY]
+        self._saturated = np.maximum(self._saturated, clipped_pixels(first, frames, ceilings).max(axis=0))
+        if not (zingers := self._zingers):
+            return frames
+        return np.concatenate(
+            [zingers.removed(frames[some], self._field(rows)) for some, rows in self._runs(first, frames)]
+        )
 
     def lines(self, first: int, frames: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """With the readings by which they are judged. Any thread may call this."""
-        lines, readings = self.field.corrected(frames)
-        if change := self._change:
-            lines += change.shares[first : first + len(frames), None, None] * change.logarithms
-        return np.negative(lines, out=lines), readings
+        lines, readings = np.empty(frames.shape, np.float32), np.empty(frames.shape[:2], READING)
+        for some, rows in self._runs(first, frames):
+            logarithms, readings[some] = self._field(rows).corrected(frames[some])
+            if self._pixels.change.size:
+                logarithms += self._shares[first:][some, None, None] * self._pixels.change[rows]
+            np.negative(logarithms, out=lines[some])
+        return lines, readings
 
     def flats(self, rows: np.ndarray, count: int) -> np.ndarray:
         """One or two for a sum of transmissions. Their mean is 1, but they show the real ones' noise and slits."""
-        flats = np.stack([1 + self._noise[rows], 1 - self._noise[rows]][:count])
-        for row, lit in enumerate(
-            FlatField(*(table[rows] for table in self.field)).lit()
-        ):  # The sum takes one more column for half shadow.
+        noise = self._pixels.noise[self._middle[rows]]
+        flats = np.stack([1 + noise, 1 - noise][:count])
+        for row, lit in enumerate(self._field(self._middle[rows]).lit()):
+            # The sum takes one more column for half shadow.
             flats[:, row, : max(0, lit.start - 1)] = flats[:, row, lit.stop + 1 :] = 0
         return flats
 
     def flaws(self, row: int) -> Flaws:
         """But for those of single projections."""
+        verdicts = zip(FRAME_KINDS, (self._pixels.on_darks, self._pixels.on_flats), strict=False)
         of_kinds = (
-            listed(kind, some[:, row], np.array(self._settings.used(kind))) for kind, some in self._verdicts.items()
+            listed(kind, some[self._middle[row]], np.array(self._settings.used(kind))) for kind, some in verdicts
         )
         left_out = tuple(some for of_kind in of_kinds for some in of_kind)
         return Flaws(int(np.isnan(self.field.gain[row]).sum()), 0, int(self._saturated[row]), left_out)
+
+    def _runs(self, first: int, frames: np.ndarray) -> Iterator[tuple[slice, slice | np.ndarray]]:
+        """Of projections whose lines are in the same places. Away from the edges, those need no copy."""
+        places = self._places[first:][: len(frames)]
+        for some, _ in equal_runs(places.sum(axis=1).tolist()):
+            top, bottom = places[some.start, [0, -1]].tolist()
+            yield some, slice(top, bottom + 1) if bottom + 1 - top == places.shape[1] else places[some.start]

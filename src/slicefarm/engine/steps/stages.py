@@ -40,12 +40,12 @@ Stage = OnProjections | OnSinograms
 
 def rows_read(settings: ScanSettings, rows: range) -> range:
     """The lines that the stages need, to give these."""
-    return widened(_rows_moved(settings, rows), settings.phase_rows, settings.slices)
+    return _rows_moved(settings, rows, settings.phase_rows)
 
 
-def _rows_moved(settings: ScanSettings, rows: range) -> range:
+def _rows_moved(settings: ScanSettings, rows: range, margin: int = 0) -> range:
     lines = rows_for(settings.own_steps, rows, settings.slices)
-    return settings.geometry.rows_for(lines) if settings.is_mapped else lines
+    return settings.geometry.rows_for(lines, margin) if settings.is_mapped else widened(lines, margin, settings.slices)
 
 
 def stages_for(
@@ -61,6 +61,7 @@ def stages_for(
     elif settings.removes_rings_first:
         stages.append(OnSinograms(rings))
     if decay := decay_pixels(settings) / settings.bin:
+        field = FlatField.of_gain(np.ones_like(field.gain)) if settings.helix else field  # No line keeps its pixels.
         stages.append(_retrieving(decay, field, within(band, rows_read(settings, rows)), threads))
     if settings.is_mapped:
         mover, numbers = Mover(settings, needed[0], band), np.array(settings.used("projections"))

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import statistics
 from collections.abc import Iterable, Mapping
 from pathlib import Path, PurePath
 from typing import Any
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 
 from slicefarm.model.blanks import skipping_blanks
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.helix import NAME as HELICAL
 from slicefarm.model.metadata import ScanMetadata, joined
 from slicefarm.model.processing import COUNTING, given, merged, require_within
 from slicefarm.model.recipe import without_center_doubts
@@ -37,6 +39,7 @@ from slicefarm.sources.files.file_scan import FileScan, Level
 from slicefarm.sources.files.further_axes import WHOLE, Part
 from slicefarm.sources.files.hdf5_frames import read_together
 from slicefarm.sources.files.names import by_series, lateness
+from slicefarm.sources.files.nexus_geometry import STILL_PIXELS
 from slicefarm.sources.files.pixels import are_unsigned, pixel_type
 from slicefarm.sources.files.readings import choose
 from slicefarm.sources.files.series import (
@@ -92,7 +95,10 @@ def assemble(
     readings = pairing.readings()
     pixel_size_um = _pixel_size_um(contents, own.pixel_size_um, choices.pixel_size_um)
     is_picking = not choices.window and bool(choices.pick_projections or choices.turn is not None)
-    looks_for_motion = not (choices.as_stored or choices.shifts_px)
+    is_helical = bool(choices.helical_rows_per_turn or own.helical_rows_per_turn)
+    looks_for_motion = not (
+        choices.as_stored or is_helical or (choices.shifts_px and not contents.helical_rows_per_turn())
+    )
     if looks_for_motion and choices.window:
         contents.refuse_motion(pixel_size_um)
 
@@ -170,7 +176,10 @@ def assemble(
         if moves or len(as_taken) > LONG_FILE:
             as_taken = as_taken[one_volume(reading.degrees[as_taken], frames, recipe, notes)]
     elif looks_for_motion:
-        recipe |= _recorded_shifts(in_the_file[as_taken], contents, settings, notes)
+        recipe |= _recorded_moves(in_the_file[as_taken], reading.degrees[as_taken], contents, settings, notes)
+    degrees = reading.degrees[as_taken]
+    if is_helical or recipe.get(HELICAL):  # An encoder may start again at each turn.
+        degrees = np.unwrap(degrees, period=360)
     blanks = [settings.position("flats", k) for k, flat in enumerate(frames["flats"]) if flat.is_blank()]
     is_blank = np.zeros(len(as_taken), bool)
     if len(reading.places) == len(present):
@@ -179,7 +188,7 @@ def assemble(
     frames["projections"] = [frames["projections"][index] for index in as_taken]
     settings = replace(
         settings,
-        **(series or {"angles_deg": tuple(reading.degrees[as_taken].tolist())}),
+        **(series or {"angles_deg": tuple(degrees.tolist())}),
         lost_frames=own.lost_frames + len(lost),
         keep_blanks=own.keep_blanks,
         metadata=joined(_source(contents), contents.metadata(chosen), own.metadata, choices.metadata),
@@ -205,15 +214,25 @@ def assemble(
     return scan
 
 
-def _recorded_shifts(chosen: Indexes, contents: Contents, settings: ScanSettings, notes: list[str]) -> dict[str, Any]:
+def _recorded_moves(
+    chosen: Indexes, degrees: np.ndarray, contents: Contents, settings: ScanSettings, notes: list[str]
+) -> dict[str, Any]:
     """Refuses any other motion. A sample that rises by much of the view is in a helical scan."""
     shifts, noted = contents.shifts_px(settings.pixel_size_um, chosen), len(contents.notes)
+    rise, turns = contents.helical_rows_per_turn(), (np.unwrap(degrees, period=360) - degrees[0]) / 360
+    if shifts is not None and 4 * np.ptp(shifts[:, 1]) > settings.rows and np.ptp(turns):
+        rise = round(statistics.linear_regression(turns.tolist(), shifts[:, 1].tolist()).slope, 4)
+        shifts[:, 1] = (shifts[:, 1] - rise * turns).round(4) + 0
+    helix = {HELICAL: rise} if rise else {}
+    notes += [f"The file records a helical scan, in which the picture moves by {rise or 0:g} rows a turn."] * len(helix)
+    if helix and (shifts is None or np.ptp(shifts, axis=0).max() <= STILL_PIXELS):
+        return helix
     if shifts is None or 4 * np.ptp(shifts[:, 1]) > settings.rows:
         contents.refuse_motion(settings.pixel_size_um)
         notes += contents.notes[noted:]
         return {}
     notes.append(f"The sample's recorded moves, of up to {np.abs(shifts).max():.3g} pixels, are undone.")
-    return {"shifts_px": shifts.tolist()}
+    return helix | {"shifts_px": shifts.tolist()}
 
 
 def _moves_beside(chosen: Indexes, contents: Contents, pixel_um: float | None, notes: list[str]) -> bool:

@@ -254,6 +254,10 @@ class Contents:
         """How far the picture has moved in these projections, if the file says that it has, and just how."""
         return None
 
+    def helical_rows_per_turn(self) -> float | None:
+        """If the file gives that very number."""
+        return None
+
     def refuse_motion(self, pixel_um: float | None, chosen: Indexes | None = None) -> None:
         """If the file says that the sample moved, and did not only turn, during the `chosen` projections or all."""
 

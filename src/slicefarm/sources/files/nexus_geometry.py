@@ -12,7 +12,7 @@ from slicefarm.sources.files.contents import AS_STORED, Flips, in_micrometres
 
 _TILT_DEG = 10
 """A smaller rotation is a misalignment, and not a way of mounting the detector."""
-_STILL_PIXELS = 0.99
+STILL_PIXELS = 0.99
 _SYSTEM = "NeXus_Coordinate_System"
 _ACROSS_AND_UP = {"mcstas": [0, 1], "esrf": [1, 2]}
 
@@ -91,7 +91,7 @@ def shifts_px(
             shifts[:, place] = (places[0] - places) * unit_um / pixel_um
     others = (of_projections(field) for field in _transformations(entry, "sample", "translation"))
     is_all = np.isfinite(shifts).all() and not any(len(places) and np.ptp(places) for places in others)
-    return shifts.round(4) + 0 if is_all and np.ptp(shifts, axis=0).max() > _STILL_PIXELS else None
+    return shifts.round(4) + 0 if is_all and np.ptp(shifts, axis=0).max() > STILL_PIXELS else None
 
 
 def refuse_motion(
@@ -113,10 +113,10 @@ def refuse_motion(
                 f"{field.name} changes by {travel:.3g} during the projections. Without its units and a pixel size, it "
                 "is not known whether this translation blurs the slices."
             )
-        elif (pixels := travel * unit_um / pixel_um) > _STILL_PIXELS:
+        elif (pixels := travel * unit_um / pixel_um) > STILL_PIXELS:
             raise invalid(
-                f"{field.name} moves the sample by {pixels:.3g} pixels during the projections. Helical scans cannot "
-                f"be reconstructed. For other moves give --shifts, or set the entry's attribute {_SYSTEM}. {AS_STORED}"
+                f"{field.name} moves the sample by {pixels:.3g} pixels during the projections. Give --shifts or "
+                f"--helical-rows-per-turn, or set the entry's attribute {_SYSTEM}. {AS_STORED}"
             )
 
 

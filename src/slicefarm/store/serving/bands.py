@@ -12,6 +12,7 @@ from slicefarm.blobs.protocol import BLOB_PATTERN, BandRequest, BlobRequest, joi
 from slicefarm.model.errors import invalid
 from slicefarm.net.front import Pieces
 from slicefarm.net.server import message_response, read_message
+from slicefarm.net.tasks import all_of
 from slicefarm.net.threads import Threads
 from slicefarm.store.archiving.source import ArchiveSource
 from slicefarm.store.keeping.blob_source import BlobSource, NoCopyError
@@ -48,11 +49,19 @@ class BandService:
 
     async def _serve(self, request: web.Request) -> Pieces:
         asked = await read_message(request, BandRequest)
-        pieces, lacking = self._recent.gather(asked)
-        answer = Pieces(await self._completed(asked, b"".join(pieces), lacking) if lacking else pieces)
+        answer = Pieces(await (self._at_offsets(asked) if asked.offsets else self._gathered(asked)))
         self._tally.bands += len(asked.blobs)
         self._tally.band_bytes += answer.content_length or 0
         return answer
+
+    async def _gathered(self, asked: BandRequest) -> list[Bytes]:
+        pieces, lacking = self._recent.gather(asked)
+        return [await self._completed(asked, b"".join(pieces), lacking)] if lacking else pieces
+
+    async def _at_offsets(self, asked: BandRequest) -> list[Bytes]:
+        parts = asked.level_parts()
+        answers = zip(await all_of(map(self._gathered, parts)), parts, strict=True)
+        return [join_bands([band for it, part in answers for band in split_bands(b"".join(it), len(part.blobs))])]
 
     async def _completed(self, asked: BandRequest, answer: bytes, lacking: int) -> bytes:
         recent = split_bands(answer, len(asked.blobs)) if lacking < len(asked.blobs) else []

@@ -368,6 +368,9 @@ class Outlook:
 def _read_rows(scan: Queued, tasks: int) -> float:
     """By so many equal tasks together. Margins end at the detector's edges, and a sweep's slices share one row."""
     settings, origin = scan.volume_settings, scan.origin
+    if helix := settings.helix:  # Each row is in some of the projections, and each task has all of the flats.
+        shares = settings.angles * helix.seen_share / settings.frames, 1 - settings.angles / settings.frames
+        return tasks * (shares[0] * settings.band_rows(settings.slices / tasks) + shares[1] * settings.rows)
     first = origin.asked.row_range[0] // settings.bin if origin and origin.asked.row_range else 0
     starts = first + (height := settings.slices / tasks) * np.arange(tasks)
     if scan.sweep:

@@ -27,7 +27,7 @@ _PRECISION = 1.1
 
 def kept_slices(scan: Scan, report: WorkerReport, inset: int = 0) -> list[range]:
     """Those whose own rows it has, with so many slices' rows beyond them."""
-    if not scan.origin or scan.placing or not (kept := report.kept.get(scan.origin.scan_id)):
+    if not scan.origin or scan.placing or scan.settings.helix or not (kept := report.kept.get(scan.origin.scan_id)):
         return []
     settings, found = scan.settings, list[range]()
     whole, height = scan.origin.whole_slices(settings, range(settings.slices)), scan.origin.rows // settings.bin

@@ -132,7 +132,7 @@ class Farm:
         self.wait(scan)
         for row, expected in enumerate(scan.reference):
             assert self.slice(scan.name, row).tobytes() == expected.tobytes(), f"slice {row}"
-        assert sorted(entry["row"] for entry in self.publications(scan)) == list(range(scan.rows))
+        assert sorted(entry["row"] for entry in self.publications(scan)) == list(range(len(scan.reference)))
 
     def run(self, scan):
         self.open(scan)

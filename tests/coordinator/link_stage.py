@@ -9,8 +9,9 @@ from dataclasses import dataclass
 
 from slicefarm.model.messages.work import Progress
 from slicefarm.model.messages.workers import Part, Usage
+from slicefarm.model.noise import follows_noise
 from slicefarm.model.scan import FRAME_PACKING
-from slicefarm.model.sectors import LAST_PART
+from slicefarm.model.sectors import BUNDLE, LAST_PART
 from slicefarm.model.speed import CORE_BYTES_PER_S, Speed
 from tests.coordinator.stage import HOLDERS, Stage
 
@@ -20,6 +21,8 @@ _CARRIED = 0.85
 """Of the stated link."""
 _CLOSING = 0.4
 """Of `Speed.finishing_s`, as measured on two-core workers at full size."""
+_OF_NOISE = 0.33
+"""Of `packed_slice_bytes`, as measured for slices that follow their noise."""
 _LEAST_TRANSFER_BYTES, _MOST_BYTES = 2e6, 2 * CORE_BYTES_PER_S * TICK_S
 
 
@@ -32,10 +35,22 @@ class _Job:
     fetched: float = 0
     added: float = 0
     closed: float = 0
+    returned: int = 0
     early_bytes: float = 0
     """Sent, of each row."""
     sent_bytes: float = 0
     """Of its next row."""
+
+    @property
+    def slice_bytes(self):
+        return self.scan.settings.packed_slice_bytes * (_OF_NOISE if follows_noise(self.scan.settings) else 1)
+
+    @property
+    def ready_rows(self):
+        """Sectors are corrected for a whole bundle before any of its rows is ready."""
+        rows = int(self.closed + 1e-6)
+        done = self.returned + rows
+        return rows if rows == len(self.rows) or not self.scan.in_sectors else max(0, rows - done % BUNDLE)
 
     @property
     def is_summed(self):
@@ -50,11 +65,11 @@ class _Job:
     def unsent_sector_bytes(self):
         settings = self.scan.settings
         finished = self.scan.in_sectors * (1 - LAST_PART / 2) * self.added / settings.frames
-        return max(0, finished * settings.packed_slice_bytes - self.early_bytes) * len(self.rows)
+        return max(0, finished * self.slice_bytes - self.early_bytes) * len(self.rows)
 
     @property
     def last_part_bytes(self):
-        return self.scan.settings.packed_slice_bytes - self.early_bytes
+        return self.slice_bytes - self.early_bytes
 
 
 class LinkStage(Stage):
@@ -75,6 +90,13 @@ class LinkStage(Stage):
         slots = sorted(scan.unsaved, key=lambda slot: bool(settings.flats_last) and slot.startswith("flats"))
         self._streams[scan] = slots, self.farm.fleet.now_s
         return scan
+
+    def busy_workers(self):
+        return [name for name, jobs in self._jobs.items() if jobs]
+
+    def slow_down(self, name, times):
+        self.speeds[name] /= times
+        self.workers[name]["speed"] = Speed(self.speeds[name])
 
     def repeated(self, scan):
         """As a share of its adding."""
@@ -106,6 +128,7 @@ class LinkStage(Stage):
         for task, job in jobs.items():
             settings, (fetching, returning) = job.scan.settings, waiting.get(task.scan_id, (0, 0))
             left_bytes = settings.packed_slice_bytes * (LAST_PART if job.early_bytes else 1) * len(job.rows)
+            left_bytes = job.last_part_bytes * len(job.rows) if job.returned else left_bytes
             waiting[task.scan_id] = fetching + job.unfetched_bytes, returning + left_bytes * job.is_summed
             early[task.scan_id] += int(job.unsent_sector_bytes) * (not job.is_summed)
             tasks.append(Progress(task, max(0, int(job.added) - settings.frames + settings.angles), self._staged(job)))
@@ -150,7 +173,7 @@ class LinkStage(Stage):
     def _returning(self):
         for name, jobs in self._jobs.items():
             for job in jobs.values():
-                windows, closed_bytes = self._windows(name, job), int(job.closed + 1e-6) * job.last_part_bytes
+                windows, closed_bytes = self._windows(name, job), job.ready_rows * job.last_part_bytes
                 ready_bytes = max(job.unsent_sector_bytes, closed_bytes - job.sent_bytes)
                 yield name, job, ready_bytes, max(windows.early, windows.returning * job.is_summed)
 
@@ -166,6 +189,7 @@ class LinkStage(Stage):
             job.sent_bytes, job.closed = job.sent_bytes - job.last_part_bytes, job.closed - 1
             if job.scan.header.phase == "active":
                 self.result(name, job.scan, job.rows[0])
+            job.returned += 1
             del job.rows[0]
 
     def _share(self, wishes, crossed):

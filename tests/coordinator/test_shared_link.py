@@ -53,3 +53,16 @@ def test_a_large_scan_lets_only_so_many_tiny_ones_through_and_keeps_its_place_wh
     assert queue() == [large, *tiny]
     stage.save(large)
     assert 3 < (passed := queue().index(large)) < 30 and queue() == [*tiny[:passed], large, *tiny[passed:]]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("times", "most_repeated", "most_s"), [(2, 0.025, 2.5), (10, 0.2, 5.5)])
+def test_workers_that_slow_down_at_the_end_are_backed_up_as_far_as_that_helps(times, most_repeated, most_s):
+    stage = LinkStage(16, 250, spread=3, unevenness=0.5)
+    recipe = {name: value for name, value in ORDINARY.items() if name != "tolerance"}
+    scan = stage.stream("g/a", settings(512, 2048, 3000, **recipe))
+    stage.run(29.7)
+    for name in stage.busy_workers()[1::6]:
+        stage.slow_down(name, times)
+    stage.run(100)
+    assert stage.repeated(scan) < most_repeated and stage.tails_s["g/a"] < most_s

@@ -94,3 +94,34 @@ async def test_sums_that_began_again_use_the_saved_parts_only_if_they_gave_the_s
     await (rig := Rig()).save()
     rig.job.has_begun_again = True
     assert rig.pieces_of_last_part(chunks) == pieces
+
+
+@pytest.mark.parametrize(("pixel_bytes", "pieces"), [(0, 3), (3001, 3), (2999, None)])
+async def test_a_slice_goes_as_pixels_if_those_of_the_last_one_were_fewer_bytes_than_its_last_part(pixel_bytes, pieces):
+    await (rig := Rig()).save()
+    rig.job.pixel_bytes = pixel_bytes
+    assert rig.pieces_of_last_part() == pieces
+
+
+@pytest.mark.parametrize(("window_bytes", "are_sent"), [(7000, True), (5000, False)])
+def test_sectors_spare_the_packing_only_if_their_further_bytes_fit_the_window(window_bytes, are_sent):
+    (rig := Rig()).next_parcel()
+    rig.job.pixel_bytes, rig.job.scan.windows = 4000, Windows(returning=window_bytes)
+    assert bool(rig.courier.last_part(rig.job, 0, Finished(SECTORS, "0" * 32, None), link_keeps_up=True)) == are_sent
+
+
+async def test_a_link_that_cannot_keep_up_with_all_rows_keeps_up_with_some():
+    rig = Rig(rows=2)
+    rig.job.scan.windows, rig.sectors = Windows(early=1000), SECTORS[:1]
+    await rig.save()
+    await rig.save()
+    rig.sectors = SECTORS
+    for _ in range(4):
+        await rig.save()
+    assert {part.row: part.sectors for part in rig.courier.saved_parts()} == {0: 5, 1: 1}
+
+
+def test_unsent_rows_are_taken_to_be_like_those_that_have_gone():
+    job = Rig(rows=4).job
+    job.cut_rows, job.pixel_bytes, job.last_part_bytes = {0}, 700, 300
+    assert job.unsent_bytes(range(4)) == 300 + 3 * 700

@@ -17,7 +17,6 @@ from slicefarm.model.engines import for_engine
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import WINDOW_S, Part, ScanNews, WorkerOrders
 from slicefarm.model.scan import FRAME_PACKING, FrameKind
-from slicefarm.model.sectors import LAST_PART
 from slicefarm.model.speed import Speed
 from slicefarm.worker.grids import give_grids
 from slicefarm.worker.job import CHUNKS_AHEAD, LEAST_CHUNK_ANGLES, Job
@@ -91,7 +90,7 @@ class Return(Generic[Pixels]):
 
     @property
     def size_bytes(self) -> float:
-        return sum(len(each.blob) for each in self.slices) or len(self.rows) * self.job.scan.settings.packed_slice_bytes
+        return sum(len(each.blob) for each in self.slices) or self.job.unsent_bytes(self.rows)
 
 
 class Conveyor(Generic[Pixels]):
@@ -222,6 +221,7 @@ class Conveyor(Generic[Pixels]):
                 each.rows, each.slices, each.holders = [], [], holders
             each.rows.append(row)
             each.slices.append(packed)
+            batch.job.last_part_bytes = len(packed.blob) if holders else batch.job.last_part_bytes
         self.returns += list(batches.values())[1:] if self.holds(batch.job) else []
 
     def begin_other_passes(self) -> None:
@@ -312,8 +312,7 @@ class Conveyor(Generic[Pixels]):
             if not (job.scan.from_archive or job.rests_until_s > max(0, job.fetched_at_s) or self._is_next_kept(job)):
                 unfetched_bytes = min(room_bytes, len(job.unfetched) * job.band_bytes)
                 fetching += unfetched_bytes * FRAME_PACKING + job.crossing_bytes
-            slices = sum(LAST_PART if row in job.cut_rows else 1 for row in job.rows_to_return())
-            returning += slices * job.scan.settings.packed_slice_bytes
+            returning += job.unsent_bytes(job.rows_to_return())
             waiting[job.scan.id] = fetching, returning + sum(r.size_bytes for r in self.returns if r.job is job)
         return waiting
 

@@ -177,8 +177,8 @@ class Courier:
         row.is_inherited |= job.has_begun_again
         row = row if self._is_of_use(job, number, row, closed.chunks) else _Row()
         rest = closed.chunks[row.count :]
-        is_smaller = SECTORS_FACTOR * sum(map(len, rest)) < sum(map(len, closed.chunks))
-        if not (is_smaller or (link_keeps_up and sending.had_a_window)):
+        extra_bytes = sum(map(len, rest)) - (job.pixel_bytes or sum(map(len, closed.chunks)) / SECTORS_FACTOR)
+        if extra_bytes >= (job.scan.windows.returning if link_keeps_up and sending.had_a_window else 0):
             return None
         slot = job.scan.slice_slot(number, KIND if row.saved else "slices")
         return pack_sectors(slot, rest, job.scan.settings.slice_columns, row.base, closed.digest), row.pair
@@ -191,14 +191,15 @@ class Courier:
         return self._jobs[job]
 
     def _fill(self, job: Job[Pixels], sending: _Sending, window_bytes: float) -> Parcel | None:
-        """Of the rows that have begun, those that readers wait for go first, and then those furthest behind.
+        """Of the rows that have begun, those that readers wait for go first, and then always the same ones.
 
-        Pixels are fewer bytes. So a row begins only while the link keeps up with those, and not once slices go.
+        Pixels are fewer bytes, so a row gains only if most of its sectors have gone. A row begins only while the link
+        keeps up with the others, and not once slices go.
         """
         is_ending = job.scan.left_s < _ENDING_S and job.progress.fetched < job.settings.frames
         parcel, most_bytes = None, min(_MOST_BYTES, window_bytes / _PARCELS_A_WINDOW / (1 + is_ending))
         free, awaited = set(job.task.rows) - job.cutting - job.started_rows - job.scan.published, job.scan.awaited
-        for number in sorted(free, key=lambda n: (not (count := sending.rows[n].count), n not in awaited, count, n)):
+        for number in sorted(free, key=lambda n: (not sending.rows[n].count, n not in awaited, n)):
             if parcel and not sending.rows[number].saved and sending.rows[next(iter(parcel.sectors))].saved:
                 break
             row, sectors = sending.rows[number], self._sectors_of(job, number)

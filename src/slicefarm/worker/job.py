@@ -17,7 +17,7 @@ from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.work import Progress, Task
 from slicefarm.model.messages.workers import Part
 from slicefarm.model.scan import FRAME_PACKING
-from slicefarm.model.sectors import as_summed, can_go_on, in_sectors
+from slicefarm.model.sectors import LAST_PART, as_summed, can_go_on, in_sectors
 from slicefarm.worker.known_scan import KnownScan
 
 Pixels = TypeVar("Pixels")
@@ -64,6 +64,9 @@ class Job(Generic[Pixels]):
     cut_rows: set[int] = field(default_factory=set)
     cutting: set[int] = field(default_factory=set)
     """Rows that have early parts, and rows with one on its way to the stores."""
+    pixel_bytes: int = 0
+    last_part_bytes: int = 0
+    """Of its latest slice that went as pixels, and of the latest that followed early parts."""
     unclosed_rows: set[int] = field(default_factory=set)
     """Rows that its sums have turned out not to give."""
     exact_rows: frozenset[int] = frozenset()
@@ -231,6 +234,12 @@ class Job(Generic[Pixels]):
     def rows_to_return(self) -> list[int]:
         rows = self.task.rows if self.summed else ()
         return [row for row in rows if row not in self.started_rows and row not in self.scan.published]
+
+    def unsent_bytes(self, rows: Iterable[int]) -> float:
+        """Of rows that are still to be packed. They are taken to be like those that have been."""
+        pixel_bytes = self.pixel_bytes or self.scan.settings.packed_slice_bytes
+        last_part_bytes = self.last_part_bytes or LAST_PART * pixel_bytes
+        return sum(last_part_bytes if row in self.cut_rows else pixel_bytes for row in rows)
 
     def lot_of(self, row: int) -> int:
         return (row - self.task.start) // _ROWS_A_LOT

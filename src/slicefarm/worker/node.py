@@ -302,8 +302,10 @@ class _Worker:
             with self._computer.closing(job := batch.job, row):
                 if not (closed := self._computer.final_slice(job, row)):
                     return None
-                last = self._courier.last_part(job, row, closed, link_keeps_up)
-                return last or (closed.whole(job.scan.slice_slot(row)), ())
+                if last := self._courier.last_part(job, row, closed, link_keeps_up):
+                    return last
+                job.pixel_bytes = len((whole := closed.whole(job.scan.slice_slot(row))).blob)
+                return whole, ()
 
         def pack_all() -> dict[int, tuple[Packed, tuple[str, ...]] | None]:
             with self._computer.witness.busy_with(batch.job.scan.work):

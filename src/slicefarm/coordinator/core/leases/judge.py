@@ -30,7 +30,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.workers import WINDOW_S, Usage
 from slicefarm.model.scan import USUAL_DEADLINE_S
-from slicefarm.model.sectors import LAST_PART
+from slicefarm.model.sectors import BUNDLE, LAST_PART
 from slicefarm.model.speed import Speed
 
 _SLOWER, _SLOWER_AT_RISK = 3.0, 1.25
@@ -297,12 +297,16 @@ class _Race:
 
     def _crossing_bytes(self) -> tuple[float, float]:
         """What the scan's leases have yet to fetch over the link, and to return over it."""
-        frames, rows, fetching_bytes = self._scan.settings.frames, set[int](), 0.0
+        scan, rows, fetching_bytes, told = self._scan, set[int](), 0.0, dict[Worker, float]()
         for worker, lease in self._held:
             if worker.report.behind_link and not lease.late:
-                fetching_bytes += self._work.band_bytes(len(lease.rows)) * max(0, frames - lease.fetched)
-                rows.update(lease.rows)
-        return fetching_bytes, len(self._scan.unpublished & rows) * self._unsent * self._work.slice_bytes
+                fetching_bytes += self._work.band_bytes(len(lease.rows)) * max(0, scan.settings.frames - lease.fetched)
+                if lease.is_summed(scan) and (unsent_bytes := worker.report.waiting_bytes.get(scan.id, (0, 0))[1]):
+                    told[worker] = unsent_bytes
+                else:
+                    rows.update(scan.unpublished.intersection(lease.rows))
+        slices = sum(LAST_PART if scan.parts.of_row(row) else 1 for row in rows)
+        return fetching_bytes, math.fsum(told.values()) + slices * self._work.slice_bytes
 
     def _on_link_s(self, rows: int, height: int, crossing_bytes: tuple[float, float]) -> float:
         """The least tail that the link allows, if so many rows are begun in tasks of that height."""
@@ -340,16 +344,23 @@ class _Race:
 
     def _runner(self, worker: Worker, leases: list[Lease], slowness: Sequence[float] = ()) -> _Runner:
         scan, angles, costs = self._scan, self._scan.settings.angles, self._costs(worker, 0)
-        slowness = slowness or [pace.slowness() for pace in self._pacing.paces[worker.report.boot]]
+        rows = sum(len(scan.unpublished.intersection(lease.rows)) for lease in leases)
+        slowness = slowness or self._own_slowness(worker, rows)
         work_s = sum(costs.summing_s(len(e.rows), angles - e.projections) for e in leases if e.projections < angles)
         load, height = self._load_of(worker), len(self._held[0][1].rows)
         ahead_s = load.ahead_of(scan, self._left_s + work_s + _SOONER_S) if work_s or not leases else 0
         return _Runner(
             busy_s=max(max(ahead_s, self._left_s * scan.is_cold) + work_s, slowness[0] * work_s),
-            rows=sum(len(scan.unpublished.intersection(lease.rows)) for lease in leases),
+            rows=rows,
             row_s=slowness[0] * costs.summing_s(height, angles) / height,
             slice_s=slowness[1] * self._costs(worker, 1).returning_s,
         )
+
+    def _own_slowness(self, worker: Worker, rows: int) -> tuple[float, float]:
+        """A slice's costs are upper bounds, so once it is timed only that counts. A bundle's slices come together."""
+        summing, returning = self._pacing.paces[worker.report.boot]
+        at_once = max(1, min(rows, BUNDLE * self._scan.in_sectors))
+        return summing.slowness(), returning.shown_slowness(at_once) if returning.total_s else 1
 
     def _costs(self, worker: Worker, stage: int) -> Costs:
         """At the rate that it was granted, or else at its share of the link."""

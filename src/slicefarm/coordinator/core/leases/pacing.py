@@ -48,6 +48,10 @@ class Pace:
         """How many times as long as expected it takes."""
         return max(1, self._took_s / (self._expected_s or math.inf), self.idle_s / self.step_s)
 
+    def shown_slowness(self, at_once: int) -> float:
+        """By its own record alone, so it may be below 1. It may be about to get so many steps done."""
+        return max(self._took_s / (self._expected_s or math.inf), self.idle_s / self.step_s / at_once)
+
     def least_slowness(self, grace_s: float) -> float:
         """If so much of that time was only latency, and it had bad luck whenever it was queued."""
         lately_s = (self._took_s - _BAD_LUCK * self._queued_s) * (1 - grace_s / max(grace_s, self.total_s))

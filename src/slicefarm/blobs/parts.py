@@ -5,6 +5,7 @@ names its base by content. A slice's last part has the slice's own digest.
 """
 
 import itertools
+import re
 import struct
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
@@ -23,6 +24,7 @@ NO_DRAFT = "no_draft"
 """The code of a 503 for parts that must be sent again from their rows' first."""
 BASE_HEADER = "Slicefarm-Base"
 """With it, a reader of a packed slice names the last part that it has, and may get only those after it."""
+REST = re.compile(r"(slices\.[0-9]{1,12}\.[0-9a-f]+):([0-9a-f]+)")
 
 
 class Kept(NamedTuple):
@@ -106,6 +108,11 @@ def renamed(name: str, kind: str, digest: str = "") -> str:
     return f"{kind}.{row}.{digest or own_digest}"
 
 
+def rest_of(row: int, digest: str, base: str) -> str:
+    """How a reader asks for the parts of a further slice that follow its base. `REST` reads that."""
+    return f"slices.{row}.{digest}:{base}"
+
+
 def room_bytes(first: Index) -> int:
     """The most that this part and all later ones may take."""
     return FORMS[first.magic].room_bytes(first.offsets[-1], first.payload_bytes)
@@ -130,11 +137,16 @@ def joined(parts: Parts, kind: str = KIND) -> tuple[str, Bytes]:
 
 def above(name: str, read_at: ReadAt, index: Index, base: str) -> tuple[bytes, int] | None:
     """For the parts after the one with this digest: an index of their own, and where they start."""
-    for place in range(index.blocks):
-        if _base(name, read_at, index, place) == base:
-            later = replace(index, offsets=index.offsets[place:])
-            return joint_index(renamed(name, KIND), [later]), later.offsets[0]
-    return None
+    first = None
+    for place in reversed(range(index.blocks)):  # A reader seldom lacks more than the last few.
+        if (own := _base(name, read_at, index, place)) == base:
+            first = place
+        elif first is not None and own is not None:
+            break
+    if first is None:
+        return None
+    later = replace(index, offsets=index.offsets[first:])
+    return joint_index(renamed(name, KIND), [later]), later.offsets[0]
 
 
 def as_part(name: str, blob: Bytes, base: str) -> bytes:

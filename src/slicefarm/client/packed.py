@@ -12,7 +12,7 @@ from typing import TypeVar
 
 from slicefarm.blobs.batches import LABEL_HEADER, BlobBatch, blobs_a_read
 from slicefarm.blobs.format import HUGE_BYTES, Bytes, DamagedError
-from slicefarm.blobs.parts import BASE_HEADER, KIND
+from slicefarm.blobs.parts import BASE_HEADER, KIND, rest_of
 from slicefarm.blobs.slices import Parts, unpack_slice
 from slicefarm.blobs.slices import slice_digest as slice_digest
 from slicefarm.blobs.strips import Image
@@ -29,8 +29,10 @@ Unpack = Callable[[int, str, Bytes], object]
 
 log = logging.getLogger(__name__)
 
-STREAMS = 16
+STREAMS, _MOST_THREADS = 16, 32
 _TRIES = 3
+_RESTS_A_REQUEST = 16
+"""A slice's last parts are small, and a store that is still saving others serves one request at a time."""
 _ROOM_A_STREAM = 8
 """Unpacking a slice takes up to four times its size, and half of the free memory is left to the caller."""
 
@@ -42,11 +44,13 @@ class Fetcher:
         """`ask` gets what is at a path below the scan's, and takes `headers` and `size_bytes`."""
         self.bases: dict[int, str] = {}
         """By row, the digest of the last part that the caller has. `unpack` may then get only those after it."""
+        self.published: dict[int, str] = {}
+        """By row, the slice's digest. With it, a store can add what follows that row's base to another's answer."""
         self._ask, self._scan, self._kind, self._unpacked_bytes = ask, scan, kind, unpacked_bytes
         fitting = free_bytes() / (_ROOM_A_STREAM * unpacked_bytes) if unpacked_bytes > HUGE_BYTES else STREAMS
         streams = max(1, min(STREAMS, int(fitting)))
         self._a_request, self._streams = blobs_a_read(unpacked_bytes), asyncio.Semaphore(streams)
-        self.threads = min(streams, len(os.sched_getaffinity(0)))
+        self.threads = min(streams if unpacked_bytes > HUGE_BYTES else _MOST_THREADS, len(os.sched_getaffinity(0)))
         self._answers = asyncio.Semaphore(streams + self.threads * (unpacked_bytes <= HUGE_BYTES))
         """On their way, or being unpacked. So no thread has to wait for a round trip."""
         self._pool = ThreadPoolExecutor(self.threads, "slicefarm-unpack")
@@ -70,17 +74,21 @@ class Fetcher:
                         wanted.remove(number)
                         after_each()
 
-        ordered, step = sorted(numbers), self._a_request
-        await all_of(fetch_few(ordered[first : first + step]) for first in range(0, len(ordered), step))
+        begun = sorted(number for number in numbers if self.bases.get(number))
+        kinds = (begun, _RESTS_A_REQUEST), (sorted({*numbers}.difference(begun)), self._a_request)
+        await all_of(fetch_few(some[at : at + step]) for some, step in kinds for at in range(0, len(some), step))
 
     async def _fetch_some(self, wanted: list[int], unpack: Unpack) -> list[int]:
         for _ in range(_TRIES):
-            headers = {BASE_HEADER: base} if (base := self.bases.pop(wanted[0], "")) else {}  # A retry gets it whole.
-            path = f"packed/{self._kind}/{','.join(map(str, wanted))}"
+            named, headers = wanted[: self._a_request], {}
+            if base := self.bases.pop(wanted[0], ""):  # A retry gets it whole.
+                rests = (rest_of(row, self.published[row], self.bases[row]) for row in wanted[1:] if row in self.bases)
+                named, headers = wanted[:1], {BASE_HEADER: base, LABEL_HEADER: ",".join(rests)}
+            path = f"packed/{self._kind}/{','.join(map(str, named))}"
             async with self._streams:
-                answer = await self._ask(path, headers=headers, size_bytes=len(wanted) * self._unpacked_bytes)
+                answer = await self._ask(path, headers=headers, size_bytes=len(named) * self._unpacked_bytes)
             try:
-                return await self.in_thread(self._unpack_answer, answer, wanted, unpack)
+                return await self._unpack_answer(answer, wanted, unpack)
             except DamagedError as error:
                 log.warning("An answer about %s came with other bytes than were stored: %s.", self._scan, error)
                 wanted = wanted[:1]  # So the blame falls on the right one.
@@ -89,15 +97,23 @@ class Fetcher:
         code = "wrong_slice" if self._kind == "slices" else "wrong_frame"
         raise Problem(502, code, f"{detail} Something between the stores and this machine alters data.")
 
-    def _unpack_answer(self, answer: Answer, wanted: list[int], unpack: Unpack) -> list[int]:
-        blobs = BlobBatch.checked(answer.headers.get(LABEL_HEADER, ""), answer.body).blobs
+    async def _unpack_answer(self, answer: Answer, wanted: list[int], unpack: Unpack) -> list[int]:
+        def unpack_some(numbers: list[int]) -> None:
+            for number in numbers:
+                self.bases.pop(number, None)
+                unpack(number, came[number], blobs[came[number]])
+
+        blobs = (await self.in_thread(BlobBatch.checked, answer.headers.get(LABEL_HEADER, ""), answer.body)).blobs
         names = {blob_slot(name).replace(KIND, "slices"): name for name in blobs}
         first = int(text) if (text := answer.headers.get(FIRST_SLICE_HEADER, "")).isdecimal() else 0
         came = {number: name for number in wanted if (name := names.get(f"{self._kind}/{first + number}"))}
         if not came:
             raise DamagedError("It has nothing that was asked for")
-        for number, name in came.items():
-            unpack(number, name, blobs[name])
+        lots = ([*came][at : at + self._a_request] for at in range(0, len(came), self._a_request))
+        # All must have ended before a retry, which writes to the same memory.
+        outcomes = await asyncio.gather(*(self.in_thread(unpack_some, lot) for lot in lots), return_exceptions=True)
+        for error in filter(None, outcomes):
+            raise error
         return list(came)
 
 

@@ -34,8 +34,7 @@ class SliceReader:
     ) -> None:
         """`status` waits that many seconds for the scan's end, and `publications` gives those after a `seq`."""
         self.fetcher, self._status, self._publications = fetcher, status, publications
-        self._digests: dict[int, str] = {}
-        self._early = early
+        self._digests, self._early = fetcher.published, early
 
     def close(self) -> None:
         self._early.close()
@@ -65,13 +64,10 @@ class SliceReader:
         def unpack(row: int, name: str, blob: Bytes) -> None:
             checked_slice(name, blob, images[row], self._digests[row], early.pop(row, Assembly()).completed(name))
 
-        async def read_the_rest(row: int) -> None:
+        for row in filter(self._early.has, images):
             early[row] = self._early.take(row)
             self.fetcher.bases[row] = early[row].digest
-            await self.fetcher.fetch([row], unpack)
-
-        begun = [row for row in images if self._early.has(row)]
-        await all_of([*map(read_the_rest, begun), self.fetcher.fetch(images.keys() - begun, unpack)])
+        await self.fetcher.fetch(images, unpack)
 
     async def fill(self, volume: Image, rows: Sequence[int], check: Callable[[ScanStatus], None], fresh: bool) -> None:
         """`fresh` says that the volume's pages were never touched, and hold nothing."""

@@ -40,8 +40,8 @@ class Copy(NamedTuple):
         blocks = blob_format.unpack(self.link.blob, self.read_at, index)
         return Content(index.payload_bytes, next_pieces(blocks), blocks)
 
-    def packed(self, base: str | None) -> Content:
-        """Only the link's own blob has to be there."""
+    def packed(self, base: str | None, rests: Sequence[tuple[str, str]] = ()) -> Content:
+        """Only the link's own blob has to be there. `rests` are other slices, each with the reader's base."""
         (link, source, read_at), index, beside = self, self.read_index(), dict[str, Bytes]()
         head, start = (base and above(link.blob, read_at, index, base)) or (b"", 0)
         name, size_bytes = renamed(link.blob, KIND) if head else link.blob, len(head) + index.offsets[-1] - start
@@ -57,7 +57,20 @@ class Copy(NamedTuple):
             with contextlib.suppress(NoCopyError):  # The reader asks for it again.
                 if source.has(link.scan_id, other):
                     beside[other] = source.read_whole(link.scan_id, other)
+        for other, its_base in rests:
+            with contextlib.suppress(NoCopyError):
+                if source.has(link.scan_id, other):
+                    beside |= self._rest(other, its_base, READ_BYTES - size_of([*first, *beside.values()]))
         return _whole([name, *beside], [*first, *beside.values()])
+
+    def _rest(self, name: str, base: str, most_bytes: int) -> dict[str, Bytes]:
+        """Empty unless the slice has parts after that base, and they fit."""
+        with self.source.reading(self.link.scan_id, name) as read_at:
+            head, start = above(name, read_at, index := blob_format.read_index(name, read_at), base) or (b"", 0)
+            if not head or len(head) + index.offsets[-1] - start > most_bytes:
+                return {}
+            blocks = blob_format.checked_pieces(name, read_at, index, bisect.bisect_left(index.offsets, start))
+            return {renamed(name, KIND): b"".join([head, *blocks])}
 
     def _check_first(self, index: Index) -> None:
         if index.offsets[-1] <= HUGE_BYTES or self.source.is_damaged(self.link.scan_id, self.link.blob):

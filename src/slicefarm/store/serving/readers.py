@@ -25,7 +25,7 @@ from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.batches import LABEL_HEADER, MOST_BLOBS, READ_BYTES
 from slicefarm.blobs.format import HUGE_BYTES, Bytes, Index, ReadAt
 from slicefarm.blobs.forms import FORMS
-from slicefarm.blobs.parts import BASE_HEADER, KIND, is_part
+from slicefarm.blobs.parts import BASE_HEADER, KIND, REST, is_part
 from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.protocol import Link, Priority
 from slicefarm.blobs.slices import unpack_slice
@@ -189,7 +189,8 @@ class ReaderService:
             read = functools.partial(self._parts.read, link.scan_id)
             return await stream(await run(lambda: early_parts(names, read), Priority.EARLY_READ))
         if link.packed_with is not None:
-            return await stream(await run(functools.partial(copy.packed, request.headers.get(BASE_HEADER))))
+            rests = REST.findall(request.headers.get(LABEL_HEADER, ""))[:MOST_BLOBS]
+            return await stream(await run(functools.partial(copy.packed, request.headers.get(BASE_HEADER), rests)))
         if isinstance(found := await run(begin), Content):
             return await stream(found)
         is_huge = found.payload_bytes > HUGE_BYTES

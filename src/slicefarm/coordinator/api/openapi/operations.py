@@ -203,7 +203,7 @@ OPERATIONS = [
         bytes,
         f"{_GONE} not_final not_saved",
         query="wait",
-        headers="Slicefarm-Base",
+        headers="Slicefarm-Base Slicefarm-Blobs",
         redirects=True,
     ),
     Operation(

@@ -23,6 +23,7 @@ describe it as it is.
 - [store-gate](store-gate.md): Giving turns before bodies cross, and never resending what only waits.
 - [slow-stores](slow-stores.md): Acknowledgements behind slow, unequal links.
 - [acquisitions](acquisitions.md): Binding a scan to one taking of its frames, in place of guessing from refusals.
+- [expiry-and-usage](expiry-and-usage.md): Ages that no wall clock can shorten, and sums that outlast a takeover.
 - [outside-checks-0.11](outside-checks-0.11.md): What independent checks of 0.11.0 tried, and found.
 - [acknowledgements](acknowledgements.md): What frames and readers waited for on one busy machine.
 - [huge-blobs](huge-blobs.md): Frames and slices of a gigabyte.

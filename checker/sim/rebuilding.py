@@ -37,7 +37,7 @@ async def lose_and_rebuild(rig: Rig, client: Client, work: Work, backup: Content
     listed = [(it.client, it.scan.name) for it in (*detectors, *(series.detectors if series else ()))]
     await _until_the_loss(listed, withheld, rng)
     start_s = client.history.now_s()
-    _lose_the_ledger(rig, backup if rng.random() < 0.5 else None, has_power=rng.random() < 0.5)
+    lose_the_ledger(rig, backup if rng.random() < 0.5 else None, has_power=rng.random() < 0.5)
     if rng.random() < 0.4:
         kernel.note(f"FAULT {(store := rng.choice(rig.role('store')).name)} has lost its disk too.")
         rig.disks[store].put_back({})
@@ -100,7 +100,7 @@ def rolled_back(rig: Rig, history: History, backup: Contents, restart_everything
     history.add(Fault(kind="rollback", roles=["ledger"], nodes=names, start_s=start_s, end_s=history.now_s()))
 
 
-def _lose_the_ledger(rig: Rig, backup: Contents | None, has_power: bool) -> None:
+def lose_the_ledger(rig: Rig, backup: Contents | None, has_power: bool) -> None:
     kernel.note(f"FAULT The ledger is lost, and {len(backup.values) if backup else 0} keys are restored.")
     for node in rig.joined:
         rig.kill(node.name)

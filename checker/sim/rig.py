@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator
 from pathlib import Path
+from typing import Any
 
 import aiohttp
 from msgspec.structs import replace
@@ -20,12 +21,12 @@ _SUPERVISE_EVERY_S = 0.3
 
 
 class Rig(Cluster, Inspected):
-    def __init__(self, layout: Layout, link_mb_s: float | None = None) -> None:
+    def __init__(self, layout: Layout, link_mb_s: float | None = None, **settings: Any) -> None:
         """`link_mb_s` is what the cluster is told of its link."""
         self.archive = disks.at("archive/data")
         self.archive_dir = Path(disks.HERE, self.archive.root)
         capacities = replace(STATED, link_mb_s=link_mb_s or STATED.link_mb_s)
-        super().__init__(layout, archive_dir=str(self.archive_dir), capacities=capacities)
+        super().__init__(layout, archive_dir=str(self.archive_dir), capacities=capacities, **settings)
         self.disks = {name: disks.at(node.data_dir) for name, node in self.addressed.items()}
         for disk in (self.archive, *self.disks.values()):
             disk.put_back({})

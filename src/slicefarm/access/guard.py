@@ -48,7 +48,7 @@ class Caller(NamedTuple):
 
 GUARD = web.RequestKey["Guard"]("guard")
 CALLER = web.RequestKey[Caller]("known caller")
-_FOR_EVERY_GROUP = ("/v1/scans", "/v1/events", "/v1/whoami", "/v1/openapi.json")
+_FOR_EVERY_GROUP = ("/v1/scans", "/v1/events", "/v1/usage", "/v1/expiring", "/v1/whoami", "/v1/openapi.json")
 _SIGNED_LINK = re.compile(r"(?P<start>(?<!/)/(?P<kind>links|looks|volumes)/(?P<link>[^/]+)/)[^/?]+")
 
 

@@ -10,6 +10,7 @@ import typer
 
 from slicefarm.cli import (
     access,
+    accounts,
     bridges,
     export,
     ledgers,
@@ -33,12 +34,12 @@ app = typer.Typer(
 _PANELS: dict[str, list[Any]] = {
     "Starting and sending": [scans.demo, nodes.up, scans.simulate, scans.submit, watch.watch, scans.reconstruct],
     "Scans and their results": [manage.scans, manage.status, manage.report, manage.preview, export.export, access.link],
-    "Changing scans": [reruns.rerun, reruns.sweep, manage.cancel, manage.delete, upkeep.archive],
+    "Changing scans": [reruns.rerun, reruns.sweep, manage.cancel, manage.delete, accounts.keep, upkeep.archive],
     "Upgrading": [upgrades.versions, upgrades.finalize],
     "Looking after a cluster": [upkeep.health, upkeep.nodes, upkeep.drain, upkeep.retire],
     "Adding and removing nodes": [members.join, members.leave],
     "Its ledger": [ledgers.backup, ledgers.rebuild, ledgers.serve_without],
-    "Its data": [upkeep.begin_archive, upkeep.confirm_deletions],
+    "Its data": [accounts.usage, accounts.expiring, upkeep.begin_archive, upkeep.confirm_deletions],
     "Running one node": [nodes.coordinator, nodes.store, nodes.worker, nodes.ledger],
     "A cluster on several machines": [nodes.check, nodes.ready, nodes.describe, access.certificates, access.roles],
     "Groups' tokens": [access.token, access.tokens, access.revoke],

@@ -72,6 +72,7 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         ["Scan", scan],
         ["State", _state(status) + left],
         ["Accepted", local_time(status.accepted_at)],
+        ["Expires", "never, since it is kept" if status.kept else local_time(status.expires_at)],
         [
             "Frames",
             f"{status.saved_frames:,} of {status.frames:,} saved" + f" in {status.rerun_of}" * bool(status.rerun_of),

@@ -1,10 +1,12 @@
 """A client's calls for operators: health, members, upgrades and tokens."""
 
+import datetime
 import secrets
 from urllib.parse import quote
 
 from slicefarm.access.tokens import TRUST_S, IssuedToken, Scope, TokenList, TokenRecord, TokenRequest
 from slicefarm.client.calling import Calling, as_json
+from slicefarm.model.accounts import Expiring, UsageByGroup
 from slicefarm.model.api import (
     ClusterStatus,
 )
@@ -25,6 +27,14 @@ class Operating(Calling):
     async def confirm_deletions(self) -> ClusterStatus:
         """Says that the scans which health lists under `unconfirmed_deletions` were truly deleted."""
         return await self._ask(ClusterStatus, "POST", "/v1/cluster/confirm-deletions")
+
+    async def usage(self, since: datetime.date | None = None) -> UsageByGroup:
+        """Of each group that the token reaches, from that day on in UTC."""
+        return await self._ask(UsageByGroup, "GET", "/v1/usage" + (f"?since={since:%Y-%m-%d}" if since else ""))
+
+    async def expiring(self, after_s: float | None = None) -> Expiring:
+        """The scans that a `delete_after_s` of this, or the cluster's own, would take now. It deletes nothing."""
+        return await self._ask(Expiring, "GET", "/v1/expiring" + ("" if after_s is None else f"?after_s={after_s:f}"))
 
     async def drain(self, node: str, draining: bool = True) -> ClusterStatus:
         """Empties a worker or a store so that it can be stopped, or with False puts it back in use."""

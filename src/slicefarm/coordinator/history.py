@@ -65,6 +65,12 @@ class History:
                 if header.on_stores:
                     yield name, header
 
+    async def oldest_first(self, group: str | None) -> AsyncIterator[tuple[str, Header]]:
+        """Every scan that is not deleted."""
+        for page, _ in reversed(self._catalog.indexes.pages("list", group)):
+            for found in reversed((await self.headers(await self._page("list", page, group))).items()):
+                yield found
+
     async def shuffled(self, listed: ListName) -> AsyncIterator[tuple[str, Header]]:
         """Every scan of a list, with the pages and each page's scans in random order."""
         pages = self._catalog.indexes.pages(listed, None)

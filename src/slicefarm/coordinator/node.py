@@ -162,13 +162,15 @@ class _Coordinator:
         )
         term = Term(farm, fence, self._ledger, stores, self._loader.began_at)
         caretaker = Caretaker(term)
+        farm.version_reached(handshake_of(self._session).version)
         farm.roll_called(self._roll_caller.latest)
         self._term, members = term, farm.fleet.members
 
         def archiving() -> list[str]:
             return members.in_zone("tier") if self._config.archive_dir else []
 
-        def use_engine_of(version: int) -> None:
+        def use_version(version: int) -> None:
+            farm.version_reached(version)
             farm.staffing.engine = self._engines[version_at(version)]
 
         async def resign_if_gone() -> None:
@@ -188,7 +190,7 @@ class _Coordinator:
                 caretaker.run(),
                 keep_clearing(term),
                 keep_saving_unlisted(term),
-                keep_recorded(self._ledger, handshake_of(self._session), use_engine_of),
+                keep_recorded(self._ledger, handshake_of(self._session), use_version),
                 keep_one_for_each(members, members.keys, functools.partial(keep_calling_back, farm, stores)),
                 keep_one_for_each(members, archiving, functools.partial(keep_asking_for_archive, farm, stores)),
                 keep_up_with(members, resign_if_gone),

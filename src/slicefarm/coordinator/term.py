@@ -35,6 +35,7 @@ from slicefarm.model.acquisitions import bound_name
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.events import EVENTS_PREFIX
+from slicefarm.model.looking import LEASE_S
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import STALLED_PREFIX, ScanKeys
 from slicefarm.model.segments import is_inner
@@ -59,6 +60,7 @@ _LOOK_FOR_FEW_S = 0.3
 _FEW_FRAMES = 64
 _LOOK_UP_KEPT_S = 1.0
 _WAKE_S = 0.05
+_CLOCK_SLACK = 1.01
 STATUS_LAG_S = 1.5
 """Bounds how far a status can trail an acknowledgement."""
 
@@ -147,6 +149,11 @@ class Term:
         deadline = time.monotonic() + timeout_s
         while not condition() and not self._over and time.monotonic() < deadline:
             await self.changed(topic, deadline - time.monotonic())
+
+    async def outlast_viewers(self, name: str) -> None:
+        """Returns once no store can still go by this leader's word, or an earlier one's, that the scan is there."""
+        self.act()
+        await asyncio.sleep(self.viewed_at.get(name, self.began_at) + LEASE_S * _CLOCK_SLACK - time.monotonic())
 
     def end(self) -> None:
         self._over = True

@@ -58,6 +58,7 @@ def lay_out(directory: Path, plan: LocalPlan, previous: ClusterConfig | None, po
         archive_dir=archive_dir,
         s3_access=s3_access,
         archive_after_s=plan.archive_after_s,
+        delete_after_s=plan.delete_after_s,
         group_share=plan.group_share,
         relays={node.url: msgspec.structs.replace(node, port=port(node.name, "relay")).url for node in relayed},
     )

@@ -47,6 +47,7 @@ class LocalPlan:
     task_rows: int | None = None
     stall_after_s: float | None = None
     archive_after_s: float | None = None
+    delete_after_s: float | None = None
     group_share: float = GROUP_SHARE
     tls: bool = False
     """Uses TLS although every node is on loopback."""

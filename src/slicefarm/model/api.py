@@ -104,6 +104,10 @@ class ScanStatus(msgspec.Struct, frozen=True):
     """Its number, in the status of one volume of a series."""
     acquisition: str | None = None
     """The one that its first frame has bound it to. A sender that resumes the scan must name it."""
+    kept: bool = False
+    """It does not expire."""
+    expires_at: float | None = None
+    """The Unix time from which it may be deleted for its age. Time without a leader puts that off."""
 
 
 class Refusal(msgspec.Struct, frozen=True):

@@ -181,6 +181,8 @@ class ClusterConfig(
     """For the latter, a file on those stores with the endpoint and the keys."""
     archive_after_s: Positive | None = None
     """Ended scans are archived this long after they were accepted. By default, only when someone asks."""
+    delete_after_s: Positive | None = None
+    """Scans are deleted this long after they ended, unless they are kept. By default none is."""
     group_share: Annotated[float, msgspec.Meta(gt=0, le=1)] = GROUP_SHARE
     """The part of capacity and disk that one group may take while others use the cluster."""
     viewers_url: Annotated[str, msgspec.Meta(pattern=r"^https?://([\w.-]+|\[[0-9a-fA-F:]+\])(:\d+)?\Z")] | None = None

@@ -21,6 +21,8 @@ class Event(msgspec.Struct, frozen=True):
     seq: int
     scan: str
     event: EventKind
+    token: str | None = None
+    """Who caused it: a token's id, `operator`, or a setting such as `delete_after_s`. See `Header.token`."""
 
 
 class Events(msgspec.Struct, frozen=True):

@@ -26,6 +26,7 @@ class Label(msgspec.Struct, frozen=True):
         """Without what changes after the scan's end, or follows from its records."""
         lasting = replace(self.header, order=0, size_bytes=0, archive=None, archived_twice=False, is_labelled=True)
         lasting = replace(lasting, manifest=None, summary=None, layout=None, contents={}, gaps=None)
+        lasting = replace(lasting, token=None, kept=False, ended_s=0, epoch=0)
         return {_KEY: msgspec.msgpack.encode(replace(self, header=lasting))}
 
 

@@ -12,6 +12,8 @@ archive                       the name of the file by which the archive is known
 silences                      for how many seconds each store that is given up on has been silent
 unknown/ID/                   the stores that may hold a folder of this scan, which the ledger lacks
 roster, incidents             the workers that are not retired, and what went wrong lately: see `Logbook`
+service                       the `ServiceTime`
+usage/DAY/TERM, counted       what groups have `Used`, and the workers' counters that those sums have: see `Accounts`
 lost/GROUP/NAME/              what is `Absent` from a scan for good
 errands/ID/                   the name of a series whose segments are still to be deleted or archived
 unlisted/ID/VOLUME/           how many of its publications a reader was given, while no store has saved those
@@ -153,6 +155,12 @@ class Header(msgspec.Struct, frozen=True):
     """It takes the frames of only one acquisition. Scans from before cluster version 8 take any."""
     gaps: bytes | None = None
     """Its missing frames, by `pack_gaps`, once it is compacted. So its status needs no manifest."""
+    token: str | None = None
+    """That of the last request to declare, cancel, archive or delete it. None for an earlier release's, or a repair."""
+    kept: bool = False
+    ended_s: float = 0
+    epoch: int = 0
+    """These two are by `ServiceTime`: when it ended, and the epoch in which `kept` is known to be right."""
 
     def __post_init__(self) -> None:
         check_format(self.format)

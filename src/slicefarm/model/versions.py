@@ -13,7 +13,7 @@ version by *finalising* the upgrade. Versions are numbered like the formats of f
     This is release 0.10.0.
 8   The engine is `fourier-10`. All nodes save the same sidecars, and stores keep each other's receipts.
     A new scan is bound to one acquisition, and workers hear of its last frames before their records.
-    A scan may have corrections, such as steps.
+    A scan may have corrections, such as steps. Leaders count usage, and scans may expire.
     A standby appeals to a leader that nodes cannot reach. Reports leave out long lists that have not changed.
 """
 
@@ -43,6 +43,7 @@ ACQUISITIONS = 8
 APPEALS = 8
 BRIEF_REPORTS = 8
 CORRECTIONS = 8
+ACCOUNTS = 8
 
 
 class NodeVersion(msgspec.Struct, frozen=True):

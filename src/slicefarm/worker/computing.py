@@ -123,7 +123,7 @@ class Computer:
         work = len(job.exact_rows or job.task.rows), len(chunk.frames) * (chunk.kind == "projections")
         updates = job.as_summed.updates(*work)
         self._usage.updates += updates
-        self._usage.compute_s += elapsed_s
+        self._usage.computed(job.scan.group, elapsed_s)
         large = math.prod(work) * job.scan.settings.slice_columns >= _LARGE_STEP_SAMPLES
         is_usual = not (job.scan.sweep or job.settings.corrections)
         if elapsed_s and (large or (updates and elapsed_s >= _LEAST_MEASURED_S)) and is_usual:

@@ -386,7 +386,7 @@ class Conveyor(Generic[Pixels]):
             news.windows,
             news.stand_ins or scan.stand_ins,
         )
-        scan.sketching_bytes_per_s = news.sketching_bytes_per_s
+        scan.sketching_bytes_per_s, scan.group = news.sketching_bytes_per_s, news.group
         scan.published, scan.awaited = set(news.published), {*news.awaited, *scan.awaited_earlier}
         return scan
 

@@ -49,7 +49,7 @@ class KnownScan:
         """As declared, but with the measured angles once all have come."""
         self.angles_so_far = array.array("d")
         """The measured ones, up to the first projection that is missing."""
-        self.cursor = ("", 0)
+        self.cursor, self.group = ("", 0), ""
         self.published: set[int] = set()
         self.awaited: set[int] = set()
         self.awaited_earlier: set[int] = set()

@@ -55,7 +55,6 @@ from slicefarm.net.server import (
 )
 
 _GUIDE_S, _GREETING_S = 1.0, 2.0
-_CLOCK_SLACK = 1.01
 _MOST_KEPT = 1024
 
 
@@ -133,12 +132,6 @@ async def locate(term: Term, asked: Locate) -> Located:
     if known < scan.settings.slices or not term.vouches_for(asked.scan_id, ()):
         await term.settle()
     return answer
-
-
-async def outlast_viewers(term: Term, name: str) -> None:
-    """Returns once no store can still be going by this leader's word, or an earlier one's, that the scan is there."""
-    term.act()
-    await asyncio.sleep(term.viewed_at.get(name, term.began_at) + LEASE_S * _CLOCK_SLACK - time.monotonic())
 
 
 class Looking:

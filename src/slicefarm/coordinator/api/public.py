@@ -13,15 +13,15 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from slicefarm.blobs.sidecars import pack_sidecar
+from slicefarm.coordinator.api.accounts import get_expiring, get_usage
 from slicefarm.coordinator.api.events import get_events
 from slicefarm.coordinator.api.handover import hand_over
 from slicefarm.coordinator.api.listing import list_scans
-from slicefarm.coordinator.api.looking import outlast_viewers
 from slicefarm.coordinator.api.members import get_members, join, leave
 from slicefarm.coordinator.api.parts import get_layers
 from slicefarm.coordinator.api.previews import get_overview, get_preview
 from slicefarm.coordinator.api.reading import get_frame, get_packed, get_slice
-from slicefarm.coordinator.api.requests import TermHandler, count, scan_of, volume_of, wait_s
+from slicefarm.coordinator.api.requests import TermHandler, count, scan_of, token_of, volume_of, wait_s
 from slicefarm.coordinator.api.series import finish_series, get_volume, get_volume_recipe
 from slicefarm.coordinator.api.upgrades import finalize, get_versions, require_version
 from slicefarm.coordinator.core.admitting.trials import UNDER_WAY
@@ -32,7 +32,7 @@ from slicefarm.coordinator.core.reruns import keeps_center
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.coordinator.upkeep.archive_claim import begin_archive
-from slicefarm.coordinator.upkeep.eraser import bury, confirm_deletions
+from slicefarm.coordinator.upkeep.eraser import confirm_deletions, delete
 from slicefarm.coordinator.upkeep.publications import make_lasting
 from slicefarm.coordinator.upkeep.rebuilder import catch_up, rebuild
 from slicefarm.model.acquisitions import Opening, prefix_of
@@ -45,7 +45,7 @@ from slicefarm.model.old_formats import (
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import ScanSettings, scan_name
 from slicefarm.model.summaries import is_shortened, unpack_gaps
-from slicefarm.model.versions import ACQUISITIONS, CORRECTIONS, PARTS_OF_SERIES
+from slicefarm.model.versions import ACCOUNTS, ACQUISITIONS, CORRECTIONS, PARTS_OF_SERIES
 from slicefarm.net.calls import handshake_of
 from slicefarm.net.server import GROUP, SCAN_PATH, json_response, parse, read_json, requested_scan
 
@@ -98,7 +98,7 @@ async def put_scan(term: Term, request: web.Request) -> web.Response:
         tail_s = farm.accepting.dry_run_requested(name, settings)
     elif new:
         binds = handshake_of(term.stores.session).version >= ACQUISITIONS
-        farm.accepting.scan_requested(name, settings, secrets.token_hex(8), time.time(), binds)
+        farm.accepting.scan_requested(name, settings, secrets.token_hex(8), time.time(), binds, token_of(request))
     elif (scan := await term.scan_or_series(name)).origin or not _is_a_repeat(scan.declared, settings):
         raise _name_taken(name)
     elif not dry_run:  # A sender that resumes asks for the status next.
@@ -169,7 +169,7 @@ async def _accept_rerun(
         term.farm.catalog.header(each.name)  # It may have been deleted meanwhile.
     if new:
         term.farm.accepting.rerun_requested(
-            name, source, asked, secrets.token_hex(8), time.time(), lender, centered, earlier_volumes
+            name, source, asked, secrets.token_hex(8), time.time(), lender, centered, earlier_volumes, token_of(request)
         )
     return new
 
@@ -232,28 +232,27 @@ async def get_publications(term: Term, request: web.Request) -> web.Response:
 
 async def cancel_scan(term: Term, request: web.Request) -> web.Response:
     await catch_up(term, await scan_of(term, request))
-    term.farm.lifecycle.scan_cancelled(await scan_of(term, request))
+    term.farm.lifecycle.scan_cancelled(await scan_of(term, request), token_of(request))
     return await _status(term, request, frames_lag_s=0)
 
 
 async def delete_scan(term: Term, request: web.Request) -> web.Response:
-    name = requested_scan(request)
-    await term.settle()  # Every store that has been served so far can then tell that it took part.
-    entry = await term.entry(name)
-    scan = term.farm.catalog.in_memory(term.farm.catalog.header(name).id)
-    assert entry
-    term.farm.lifecycle.scan_deleted(scan or entry, term.ledger.last_call)
-    await outlast_viewers(term, name)
-    await bury(term, name, entry.header)
+    await delete(term, requested_scan(request), token_of(request))
     return json_response({"state": "deleted"})
 
 
 async def archive_scan(term: Term, request: web.Request) -> web.Response:
     is_news = not (scan := await scan_of(term, request)).header.archive
-    term.farm.upkeep.archiving_requested(scan)
+    term.farm.upkeep.archiving_requested(scan, token_of(request))
     if is_news:
         with contextlib.suppress(Problem):  # Archiving must work on disks that take nothing more.
             await term.manifests.write_sidecar(scan, pack_sidecar("archiving", None))
+    return await _status(term, request)
+
+
+async def change_keeping(term: Term, request: web.Request) -> web.Response:
+    require_version(term, ACCOUNTS, "Keeping a scan")
+    term.farm.upkeep.keeping_requested(await scan_of(term, request), request.method == "PUT")
     return await _status(term, request)
 
 
@@ -313,6 +312,8 @@ def _name_taken(name: str) -> Problem:
 VOLUME_PATH = SCAN_PATH + "/volumes/{volume}"
 ROUTES = [
     ("GET", "/v1/events", get_events),
+    ("GET", "/v1/usage", get_usage),
+    ("GET", "/v1/expiring", get_expiring),
     ("GET", "/v1/scans", list_scans),
     ("GET", "/v1/scans/{group:[^/]+}", list_scans),
     ("PUT", SCAN_PATH, put_scan),
@@ -321,6 +322,8 @@ ROUTES = [
     ("POST", SCAN_PATH + "/handover", hand_over),
     ("POST", SCAN_PATH + "/cancel", cancel_scan),
     ("POST", SCAN_PATH + "/archive", archive_scan),
+    ("PUT", SCAN_PATH + "/keep", change_keeping),
+    ("DELETE", SCAN_PATH + "/keep", change_keeping),
     ("PUT", SCAN_PATH + "/reruns/{rerun:[^/]+}", put_rerun),
     ("GET", SCAN_PATH + "/recipe", get_recipe),
     ("GET", SCAN_PATH + "/report", get_report),

@@ -6,6 +6,7 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
+from slicefarm.access.guard import CALLER
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.term import Term
@@ -52,6 +53,11 @@ async def volume_of(term: Term, request: web.Request) -> Scan:
     if scan.course.volumes.limit != 1:
         raise name_a_volume(scan.name)
     return await term.series.volume(scan, 0)
+
+
+def token_of(request: web.Request) -> str:
+    """Its id, which gives no access."""
+    return holder.id if (holder := request[CALLER].holder) else "operator"
 
 
 def wait_s(request: web.Request) -> float:

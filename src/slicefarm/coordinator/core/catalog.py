@@ -15,7 +15,9 @@ from weakref import WeakKeyDictionary, WeakValueDictionary
 import msgspec
 from msgspec.structs import replace
 
+from slicefarm.coordinator.core.accounts import Accounts
 from slicefarm.coordinator.core.catalog_view import CatalogView, Entry
+from slicefarm.coordinator.core.expiry import UNKNOWN_EPOCH, ServiceTime
 from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
@@ -30,6 +32,7 @@ from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.unlisted import Unlisted
 from slicefarm.coordinator.core.writes import FORMAT_MARK, Run, Write
+from slicefarm.model.accounts import Used
 from slicefarm.model.api import Absent
 from slicefarm.model.changes import PLACES_KEY, Changes, Nodes
 from slicefarm.model.moments import LedgerMoment
@@ -81,6 +84,7 @@ class Catalog(CatalogView):
     def __init__(self, values: Mapping[str, bytes]) -> None:
         """Takes the ledger's totals, losses and draining nodes. The active scans must be loaded next."""
         self.indexes = Indexes(values)
+        self.accounts, self.service = Accounts(values), ServiceTime(values, self.indexes.feed_start)
         self.draining: set[str] = decoded(values.get(DRAINING_KEY), set[str]) or set()
         self.sealed: set[str] = decoded(values.get(SEALED_KEY), set[str]) or set()
         """The draining stores that no new record of a frame or a slice may name."""
@@ -222,6 +226,9 @@ class Catalog(CatalogView):
             checks = msgspec.msgpack.encode(scan.checks.stored)
             self.writes.append(Write({ScanKeys(scan.id).checks: checks}, keeps=[scan]))
 
+    def keep(self, scan: Stored, kept: bool) -> None:
+        self.change_header(scan, kept=kept, epoch=self.service.epoch)
+
     def change_header(self, scan: Stored, **fields: object) -> None:
         scan.header = replace(scan.header, **fields)
         self._save_header(scan, put={})
@@ -261,14 +268,21 @@ class Catalog(CatalogView):
             return self.delete(scan)
         order = self.next_order() if phase == "active" else scan.header.order
         scan.header, scan.has_resumed = replace(scan.header, phase=phase, order=order), phase == "active"
+        if scan.header.ended:
+            self._count_end(scan)
         extent = {ScanKeys(scan.id).course: msgspec.msgpack.encode(scan.course)} if is_inner(scan.id) else {}
         return self._save_header(scan, extent, [ScanKeys(scan.id).open] if scan.header.ended else [], run)
 
-    def delete(self, entry: Entry | Stored, at: LedgerMoment | None = None) -> None:
+    def _count_end(self, scan: Stored) -> None:
+        if not is_inner(scan.id):
+            scan.header = replace(scan.header, ended_s=self.service.now_s)
+            self.accounts.add(scan.name, Used(written_bytes=round(scan.size_bytes)))
+
+    def delete(self, entry: Entry | Stored, at: LedgerMoment | None = None, token: str | None = None) -> None:
         """The scan need not be in memory, nor its manifest in reach."""
         entry = entry if isinstance(entry, Entry) else self._entry_of[entry]
         before, scan_id = entry.header, entry.header.id
-        entry.header = replace(before, phase="deleted", manifest=None, summary=None, deleted_at=at)
+        entry.header = replace(before, phase="deleted", manifest=None, summary=None, deleted_at=at, token=token)
         put, gone = self.indexes.change(entry.name, before, entry.header)
         put |= self._errand(entry.name, before) if before.is_series else {}
         self.previewed.pop(scan_id, None)
@@ -276,6 +290,8 @@ class Catalog(CatalogView):
         self._unfile(scan_id)
         if scan := self._loaded.pop(scan_id, None):
             scan.header = entry.header
+            if not before.ended:
+                self._count_end(scan)
 
     def compact(self, scan: Stored) -> None:
         """For a scan that has ended, and whose records are all known. Its values are in the ledger afterwards."""
@@ -305,7 +321,7 @@ class Catalog(CatalogView):
     def take_back(self, scan: Stored, manifest: Record) -> None:
         """An ended scan, as that blob has it. The ledger lacks it, or has only its beginning, from a backup."""
         number = known.header.number if (known := self.entry(scan.name)) else self.next_order()
-        scan.header = replace(scan.header, order=number, number=number)
+        scan.header = replace(scan.header, order=number, number=number, epoch=UNKNOWN_EPOCH)
         if superseded := self._loaded.get(scan.id):
             superseded.header = replace(superseded.header, phase="deleted")  # So nothing more of it is saved.
         self.free_names.pop(scan.name, None)

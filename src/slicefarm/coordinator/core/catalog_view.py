@@ -5,6 +5,8 @@ from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
 from weakref import WeakValueDictionary
 
+from slicefarm.coordinator.core.accounts import Accounts
+from slicefarm.coordinator.core.expiry import ServiceTime
 from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
@@ -31,6 +33,8 @@ class CatalogView:
     """`Catalog` fills in these fields, and explains them."""
 
     indexes: Indexes
+    accounts: Accounts
+    service: ServiceTime
     draining: Set[str]
     sealed: Set[str]
     _recent_drains: set[str]

@@ -63,6 +63,7 @@ from slicefarm.model.messages.stores import StoreOrders, StoreReport
 from slicefarm.model.messages.workers import WorkerOrders, WorkerReport
 from slicefarm.model.records import Header
 from slicefarm.model.segments import outer_id
+from slicefarm.model.versions import ACCOUNTS
 
 _CLOCKS_READ = 8
 """The next leader must hear of one of them."""
@@ -175,11 +176,15 @@ class Farm:
             notes,
             self._unknown_stores,
         )
-        self.statuses = Statuses(catalog, self.admission, losses, self.staffing, self.upkeep)
+        self.statuses = Statuses(catalog, self.admission, losses, self.staffing, self.upkeep, config, clock)
 
     def clock_advanced(self, by_s: float) -> None:
         """Unlike `time_passed`, this counts the time for which the leader was paused."""
         self.unix_s += by_s
+        self._catalog.service.advance(by_s)
+
+    def version_reached(self, version: int) -> None:
+        self._catalog.service.is_running = version >= ACCOUNTS
 
     def time_passed(self, elapsed_s: float) -> None:
         held_up = any(scan.reads_archive or scan.blocked for scan in self.catalog.open.values())
@@ -260,6 +265,9 @@ class Farm:
 
     def take_writes(self) -> Flush:
         searches, self.lifecycle.unsettled_searches = self.lifecycle.unsettled_searches, set()
+        if (service := self._catalog.service).is_running:
+            usage = self._catalog.accounts.save(self._term, self.unix_s, service.now_s, self.fleet.workers)
+            self._catalog.writes += service.save() + usage
         reruns, ending = self._catalog.unsettled_reruns.copy(), self.tails.ending.copy()
         flush = Flush(tuple(self._catalog.writes), reruns, ending, self.unix_s, searches)
         self._catalog.writes.clear()
@@ -306,6 +314,7 @@ class Farm:
 
     def worker_reported(self, report: WorkerReport) -> Worker:
         self.logbook.worker_reported(report.name, report.is_ephemeral)
+        self._catalog.accounts.worker_reported(report.boot, report.usage.by_group, self._catalog.service.now_s)
         self.volumes.open_inherited(report)
         for part in report.parts:
             scan = self.catalog.open.get(part.scan_id) or self.catalog.volumes.get(part.scan_id)

@@ -63,7 +63,8 @@ class Indexes:
         if is_inner(after.id) or not (kind := kind or event_between(before, after)):
             return self.index(name, before, after)
         seq, totals = self.last_event() + 1, self.totals.setdefault(group_of(name), Totals())
-        stored = msgspec.msgpack.encode(StoredEvent(Event(seq, name, kind), self.last_event(group_of(name))))
+        event = Event(seq, name, kind, after.token)
+        stored = msgspec.msgpack.encode(StoredEvent(event, self.last_event(group_of(name))))
         before_loss = kept_pages(self._last_event) if self._last_event < self.feed_start else ()
         outdated = [page_prefix(page) for page in before_loss if page < seq // NUMBERS_A_PAGE] + outdated_by(seq)
         self._last_event = totals.last_event = seq

@@ -187,23 +187,24 @@ class Lifecycle:
             self._audits.add(scan.id)  # That tells the stores of its centre.
         self._leasing.wake_holders(scan)
 
-    def scan_cancelled(self, scan: Stored) -> None:
+    def scan_cancelled(self, scan: Stored, token: str | None = None) -> None:
         if not scan.header.ended:
+            scan.header = replace(scan.header, token=token)
             self._catalog.change_phase(scan, "cancelled")
             self.release(scan)
 
-    def scan_deleted(self, scan: Stored | Entry, at: LedgerMoment | None = None) -> None:
+    def scan_deleted(self, scan: Stored | Entry, at: LedgerMoment | None = None, token: str | None = None) -> None:
         """An entry stands for a scan that is not in memory."""
         if isinstance(scan, Entry):
-            self._catalog.delete(scan, at)
+            self._catalog.delete(scan, at, token)
             self._losses.forget(scan.name)
             self._audits.scan_left(scan.header.id, scan.header.size_bytes)
-            self._notes.add("scan_deleted", f"Scan {scan.name!r} is deleted.", scan=scan.name)
+            self._notes.add("scan_deleted", f"Scan {scan.name!r} is deleted.", scan=scan.name, token=token)
             return
         if users := [other.name for other in self._catalog.users_of(scan)]:
             detail = f"The frames of {scan.name!r} are in use by {', '.join(users)}. Cancel those first, or wait."
             raise Problem(409, "in_use", detail)
-        self._catalog.delete(scan, at)
+        self._catalog.delete(scan, at, token)
         self._restoring.scan_deleted(scan)
         self.release(scan)
 
@@ -250,7 +251,7 @@ class Lifecycle:
         if (phase := scan.header.phase) == "complete" and scan.header.tail_from is not None:
             self._tails.ending.add(scan)
         else:
-            self._notes.add(f"scan_{phase}", f"Scan {scan.name!r} is {phase}.", scan=scan.name)
+            self._notes.add(f"scan_{phase}", f"Scan {scan.name!r} is {phase}.", scan=scan.name, token=scan.header.token)
 
     def _adopt_new_engine(self, scan: Queued) -> None:
         """A scan keeps an engine that this release runs. One from before sectors takes the new one while it can."""

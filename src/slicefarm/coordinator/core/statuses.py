@@ -1,5 +1,7 @@
 """A scan's status, with what only the leader knows of it."""
 
+import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -17,6 +19,7 @@ from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.events import Upkeep
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.model.api import WAITS_FOR_FRAMES, ScanStatus
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.records import Header
 from slicefarm.model.segments import outer_id
 
@@ -28,9 +31,12 @@ class Statuses:
     _losses: Losses
     _staffing: Staffing
     _upkeep: Upkeep
+    _config: ClusterConfig
+    _unix_s: Callable[[], float]
 
     def of(self, scan: Stored, listing_frames: bool = True) -> ScanStatus:
-        status = self._losses.shown_in(scan.status(listing_frames))
+        header = scan.series.header if isinstance(scan, Volume) else scan.header
+        status = self._with_expiry(self._losses.shown_in(scan.status(listing_frames)), header)
         if isinstance(scan, Volume):
             status = self._losses.shown_in_volume(status, scan)
         if scan.header.phase != "active" or not isinstance(scan, Queued):
@@ -51,7 +57,14 @@ class Statuses:
         """Without its missing frames. None if the scan itself must be asked."""
         if not header.summary or self._catalog.in_memory(header.id):
             return None
-        return self._with_archive_trouble(self._losses.shown_in(header.summary), header.id)
+        return self._with_archive_trouble(self._with_expiry(self._losses.shown_in(header.summary), header), header.id)
+
+    def _with_expiry(self, status: ScanStatus, header: Header) -> ScanStatus:
+        if not (after_s := self._config.delete_after_s):
+            return replace(status, kept=True) if header.kept else status
+        left_s = (service := self._catalog.service).left_s(header, after_s)
+        expires_at = None if math.isinf(left_s) else math.floor(self._unix_s() + left_s)
+        return replace(status, kept=service.is_kept(header), expires_at=expires_at)
 
     def _with_archive_trouble(self, status: ScanStatus, scan_id: str) -> ScanStatus:
         """A series is archived once its segments are."""

@@ -147,4 +147,5 @@ class Tails:
             text += f"at least {least_s:g} s." if tail_s is None else f"{tail_s:g} s."
             self._notes.add("deadline_missed", text, logging.WARNING, scan=scan.name, tail_s=tail_s)
             self._logbook.add("missed_deadline", scan.name)
-        self._notes.add("scan_complete", f"Scan {scan.name!r} is complete.", scan=scan.name, tail_s=tail_s)
+        text = f"Scan {scan.name!r} is complete."
+        self._notes.add("scan_complete", text, scan=scan.name, tail_s=tail_s, token=scan.header.token)

@@ -43,7 +43,7 @@ class Archiver:
             return Outcome()
         scan = await self._term.scan(name)
         if not scan.header.archive:
-            self._farm.upkeep.archiving_requested(scan)
+            self._farm.upkeep.archiving_requested(scan, "archive_after_s")
         if not scan.compacted:
             self._farm.audits.add(scan.id)
             return Outcome(RETRY_S)

@@ -13,6 +13,7 @@ from slicefarm.coordinator.upkeep.archiver import Archiver
 from slicefarm.coordinator.upkeep.auditor import Auditor
 from slicefarm.coordinator.upkeep.drainer import Drainer
 from slicefarm.coordinator.upkeep.eraser import Eraser
+from slicefarm.coordinator.upkeep.expirer import keep_expiring
 from slicefarm.coordinator.upkeep.scrubber import Scrubber
 from slicefarm.coordinator.upkeep.surveyor import IDLE_S, Surveyor
 from slicefarm.coordinator.upkeep.tombstones import keep_spreading_tombstones, learn_of_later_deletions
@@ -48,6 +49,7 @@ class Caretaker:
             self.scrubber.run(),
             self._keep_giving_turns(),
             keep_spreading_tombstones(self._term),
+            *([keep_expiring(self._term, after_s)] if (after_s := self._farm.config.delete_after_s) else []),
         )
 
     async def _keep_giving_turns(self) -> NoReturn:

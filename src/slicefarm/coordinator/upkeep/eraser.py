@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from slicefarm.blobs.protocol import NOT_SOLE_OWNER, ArchiveErasure, Erasure
@@ -43,6 +43,16 @@ async def confirm_deletions(term: Term) -> None:
     for name in list(term.farm.findings.unconfirmed):
         if entry := await term.entry(name):
             term.farm.upkeep.deletion_confirmed(entry, term.ledger.last_call)
+
+
+async def delete(term: Term, name: str, token: str, only_if: Callable[[Header], bool] = lambda _: True) -> None:
+    await term.settle()  # Every store that has been served so far can then tell that it took part.
+    entry = await term.entry(name)
+    if only_if(header := term.farm.catalog.header(name)):
+        assert entry
+        term.farm.lifecycle.scan_deleted(term.farm.catalog.in_memory(header.id) or entry, term.ledger.last_call, token)
+        await term.outlast_viewers(name)
+        await bury(term, name, entry.header)
 
 
 async def bury(term: Term, name: str, header: Header) -> None:

@@ -36,6 +36,13 @@ class Usage(msgspec.Struct, array_like=True):
     starved_s: float = 0
     fetched_bytes: int = 0
     returned_bytes: int = 0
+    by_group: dict[str, float] = {}
+    """Of `compute_s`. The group that it worked for last comes last."""
+
+    def computed(self, group: str, seconds: float) -> None:
+        self.compute_s += seconds
+        if group:
+            self.by_group[group] = self.by_group.pop(group, 0) + seconds
 
 
 class Part(msgspec.Struct, frozen=True, array_like=True):
@@ -188,6 +195,8 @@ class ScanNews(msgspec.Struct, frozen=True):
     """By position, frames that a store has, and the ledger does not. Others may yet win their slots."""
     pending_center: float | None = None
     """It is not in the ledger yet, and may have been found from such frames."""
+    group: str = ""
+    """Whose usage it is."""
 
 
 class WorkerOrders(msgspec.Struct, frozen=True):

@@ -1,5 +1,6 @@
 """Every public request: what it takes, what it answers, and how it can be refused."""
 
+import datetime
 from dataclasses import dataclass, replace
 from typing import Annotated, Any, Literal
 
@@ -8,6 +9,7 @@ from msgspec import Meta
 
 from slicefarm.access.tokens import IssuedToken, TokenId, TokenList, TokenRecord, TokenRequest
 from slicefarm.coordinator.api.requests import MAX_WAIT_S
+from slicefarm.model.accounts import Expiring, UsageByGroup
 from slicefarm.model.acquisitions import Handover, Opening
 from slicefarm.model.api import (
     MAX_LISTED_SCANS,
@@ -109,6 +111,8 @@ PARAMETERS: dict[str, tuple[Any, str]] = {
     "signature": (str, "As in a redirect"),
     "wait": (Annotated[float, Meta(ge=0)], f"Seconds to hold the answer until it is ready. Cut to {MAX_WAIT_S:g}"),
     "dry_run": (bool, "Gives the answer that the scan would get now, with `expected_tail_s`, and creates nothing"),
+    "since": (datetime.date, "The first day to count, in UTC"),
+    "after_s": (Annotated[float, Meta(gt=0)], "In place of the configuration's `delete_after_s`"),
     "redundant": (bool, "The operator's word that the archive's one local file system outlasts the loss of a disk"),
     "size": (Annotated[int, Meta(ge=1)], "Reduces the picture to at most this many pixels a side"),
     "key": (str, "Such as `.zattrs`, or a chunk's `0/1/2/3`"),
@@ -298,6 +302,10 @@ OPERATIONS = [
     Operation(
         "archive", f"POST {_S}/archive", "Has an ended scan archived", ScanStatus, f"{_GONE} not_ended no_archive"
     ),
+    Operation("keep", f"PUT {_S}/keep", "Exempts it from expiry", ScanStatus, _GONE),
+    Operation("stop_keeping", f"DELETE {_S}/keep", "Lets it expire again", ScanStatus, _GONE),
+    Operation("get_usage", "GET /v1/usage", "Each group's scans, bytes and computing", UsageByGroup, query="since"),
+    Operation("get_expiring", "GET /v1/expiring", "What expiry would delete now", Expiring, query="after_s"),
     Operation("delete", f"DELETE {_S}", "Removes the data. The name cannot be used again", Deleted, f"{_GONE} in_use"),
     Operation("get_cluster", "GET /v1/cluster", "For the operator: the leader, workers and stores", ClusterStatus),
     Operation("get_health", "GET /v1/cluster/health", "For the operator: whether all is well", Health),

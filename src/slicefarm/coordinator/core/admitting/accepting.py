@@ -22,6 +22,7 @@ from slicefarm.coordinator.core.reruns import plan_rerun
 from slicefarm.coordinator.core.series.series import Series, new_scan
 from slicefarm.coordinator.core.tails import Tails
 from slicefarm.coordinator.core.upkeep.losses import Losses
+from slicefarm.model.accounts import Used
 from slicefarm.model.engines import AsIn09, as_accepted, for_engine, is_earlier
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.recipe import Rerun
@@ -52,12 +53,18 @@ class Accepting:
     """Those that `_give_places` has seen."""
 
     def scan_requested(
-        self, name: str, settings: ScanSettings, new_id: str, unix_s: float = 0, binds: bool = False
+        self,
+        name: str,
+        settings: ScanSettings,
+        new_id: str,
+        unix_s: float = 0,
+        binds: bool = False,
+        token: str | None = None,
     ) -> None:
         """For a name that is not taken."""
         settings = self._with_steps(settings)
         header = Header(new_id, "active", 0, self._staffing.engine_for(settings), accepted_at=unix_s, binds=binds)
-        self._accept(new_scan(name, header, as_accepted(header.engine, settings)))
+        self._accept(new_scan(name, header, as_accepted(header.engine, settings)), token)
 
     def dry_run_requested(self, name: str, settings: ScanSettings) -> float | None:
         """Returns the tail that the scan could expect, or raises its refusal. Nobody waits or is moved for it."""
@@ -76,6 +83,7 @@ class Accepting:
         lender: Queued | None = None,
         centered: Queued | None = None,
         earlier_volumes: int | None = None,
+        token: str | None = None,
     ) -> None:
         """For a name that is not taken. The shell has looked for the unseen frames of the source and the lender."""
         if lender:
@@ -101,7 +109,7 @@ class Accepting:
         scan.borrow_frames(source, lender)
         if isinstance(scan, Series) and (length := scan.borrowed_length) is not None:
             scan.end_at(length)
-        self._accept(scan)
+        self._accept(scan, token)
 
     def reruns_settled(self, scan_ids: set[str]) -> None:
         """They were among `catalog.unsettled_reruns` before the writes that have now landed were taken."""
@@ -157,7 +165,8 @@ class Accepting:
             scan, self._staffing.moving_scans(), reserved, stored_bytes, unix_s, stalled, dry_run
         )
 
-    def _accept(self, scan: Queued) -> None:
+    def _accept(self, scan: Queued, token: str | None) -> None:
+        scan.header = replace(scan.header, token=token, epoch=self._catalog.service.epoch)
         try:
             place = self._admit(scan)
         except Problem as refusal:
@@ -172,7 +181,9 @@ class Accepting:
             self._let_pass(other, scan)
         record_overruns(self._catalog.active(), self._catalog)
         self._logbook.scan_accepted(scan.name)
-        self._notes.add("scan_accepted", f"Accepting scan {scan.name!r}, with the id {scan.id}.", scan=scan.name)
+        self._catalog.accounts.add(scan.name, Used(reruns=1) if scan.origin else Used(scans=1))
+        text = f"Accepting scan {scan.name!r}, with the id {scan.id}."
+        self._notes.add("scan_accepted", text, scan=scan.name, token=token)
         if not scan.origin:  # A re-run gets no rows until it is settled.
             self.grant()
 

@@ -13,6 +13,7 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.engines import version_in
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import ScanNews, StandIns, WorkerOrders
+from slicefarm.model.scan import group_of
 
 
 def orders_for(
@@ -112,6 +113,7 @@ def _news(worker: Worker, scan: Scan, tasks: list[Task], begun: set[Task], fleet
         engine=version_in(scan.header.engine),
         pending=list(scan.pending.frames.items()) if tasks or _searches(worker, scan) else [],
         pending_center=scan.pending_center,
+        group=group_of(scan.name),
         stand_ins=_stand_ins(scan) if to_preview else None,
         sketching_bytes_per_s=_sketching_bytes_per_s(fleet) if to_preview and worker.report.behind_link else math.inf,
     )

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.catalog_view import Entry
+from slicefarm.coordinator.core.expiry import UNKNOWN_EPOCH
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.lifecycle import Lifecycle
@@ -64,13 +65,16 @@ class Upkeep:
             for scan_id in self._findings.weigh_unspread(room_bytes, len(spaces)):
                 self._audits.add(scan_id)
 
-    def archiving_requested(self, scan: Stored) -> None:
+    def archiving_requested(self, scan: Stored, token: str | None = None) -> None:
         require_archive(self._config)
         if not scan.header.ended:
             raise Problem(409, "not_ended", f"Scan {scan.name!r} is {scan.state}. Let it complete, or cancel it.")
         if not scan.header.archive:
-            self._catalog.change_header(scan, archive="asked")
+            self._catalog.change_header(scan, archive="asked", token=token)
             self._audits.add_in_archive(scan.id)
+
+    def keeping_requested(self, scan: Stored, kept: bool) -> None:
+        self._catalog.keep(scan, kept)
 
     def archiving_tried(self, scan_id: str, trouble: str | None = None) -> None:
         if trouble:
@@ -83,7 +87,9 @@ class Upkeep:
         if scan.header.phase != "deleted":
             self._catalog.mark_archived(scan)
             self._findings.archived_id = scan.id
-            self._notes.add("scan_archived", f"Scan {scan.name!r} is archived.", scan=scan.name)
+            self._notes.add(
+                "scan_archived", f"Scan {scan.name!r} is archived.", scan=scan.name, token=scan.header.token
+            )
 
     def scan_found_in_archive(self, scan: Stored, ended: Stored) -> None:
         """The ledger is from a backup. `ended` is the scan as archived. If `scan` is running, that is complete."""
@@ -143,7 +149,7 @@ class Upkeep:
 
     def declaration_found(self, declaration: Declaration) -> None:
         """The ledger had lost that scan, and its name is free. It was admitted once, and so is not judged again."""
-        header = declaration.header
+        header = replace(declaration.header, epoch=UNKNOWN_EPOCH)
         self._catalog.accept(new_scan(declaration.name, header, upgraded_settings(header, declaration.settings, None)))
 
     def found_mixed(self, scan: Stored) -> None:
@@ -175,7 +181,7 @@ class Upkeep:
 
     def deletion_confirmed(self, entry: Entry, at: LedgerMoment) -> None:
         self._findings.unconfirmed.pop(entry.name, None)
-        self._catalog.delete(entry, at)
+        self._catalog.delete(entry, at, entry.header.token)
         self._audits.add(entry.header.id)
 
     def draining_requested(self, node: str, draining: bool) -> None:

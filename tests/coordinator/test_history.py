@@ -95,7 +95,7 @@ def test_memory_holds_only_a_few_scans_that_are_not_active():
 async def test_lists_page_through_the_ledger_and_leave_out_deleted_scans(
     monkeypatch,
 ):
-    monkeypatch.setattr("slicefarm.coordinator.api.public.bury", AsyncMock())
+    monkeypatch.setattr("slicefarm.coordinator.upkeep.eraser.bury", AsyncMock())
     async with leading(with_history(complete=25, stalled=5)) as term:
         assert await listed(term, "match=13") == (["b/13"], False)
         for name in ("a/0", "b/13", "c/29"):

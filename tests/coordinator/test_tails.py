@@ -28,7 +28,10 @@ def test_the_tail_runs_from_the_last_frame_and_is_logged_and_counted(tail_s, mis
     stage.finish(scan)
     stage.settle()
     told = {"scan": "g/a", "tail_s": tail_s}
-    assert (events(stage, "scan_complete"), events(stage, "deadline_missed")) == ([told], [told] * missed)
+    assert (events(stage, "scan_complete"), events(stage, "deadline_missed")) == (
+        [told | {"token": None}],
+        [told] * missed,
+    )
     assert (stage.farm.counters["missed_deadlines"], stage.farm.tails.sum_s) == (missed, tail_s)
 
 

@@ -57,7 +57,7 @@ async def volume_of(term: Term, request: web.Request) -> Scan:
 
 def token_of(request: web.Request) -> str:
     """Its id, which gives no access."""
-    return holder.id if (holder := request[CALLER].holder) else "operator"
+    return caller.holder.id if (caller := request.get(CALLER)) and caller.holder else "operator"
 
 
 def wait_s(request: web.Request) -> float:

@@ -48,10 +48,10 @@ def test_a_group_runs_its_own_scan_and_lists_no_other(farm, group):
 
 def test_every_route_refuses_another_group_alike_whether_or_not_the_scan_exists(farm):
     farm.run(scan := random_scan("g10/secret"))
+    of_its_own = "/v1/scans", "/v1/events", "/v1/usage", "/v1/expiring"
     with member(farm, "g1") as other:
-        attempts = [
-            (method, path, farm.endpoints) for method, path, _ in ROUTES if path not in ("/v1/scans", "/v1/events")
-        ]
+        assert "g10" not in other.get("/v1/usage").text + other.get("/v1/expiring?after_s=1e-9").text
+        attempts = [(method, path, farm.endpoints) for method, path, _ in ROUTES if path not in of_its_own]
         attempts += [("PUT", "/v1/scans/{group}/{name}/darks/0", [url]) for url in farm.ingest]
         attempts += [("GET", "/metrics", [url]) for url in farm.endpoints + farm.ingest]
         attempts += [("GET", "/v1/tokens/g1", None), ("PUT", "/v1/tokens/g1/more", None), ("GET", "/v1/x", None)]

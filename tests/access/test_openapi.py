@@ -214,6 +214,8 @@ def _use_scans(farm):
     for name in ("worker-0", "worker-1"):
         farm.signal(name, signal.SIGCONT)
     farm.ask("POST", f"{done}/archive")
+    farm.ask("PUT", f"{done}/keep")
+    farm.ask("DELETE", f"{done}/keep")
     eventually(lambda: farm.ask("DELETE", part).ok)
     farm.ask("GET", part)
 
@@ -234,7 +236,15 @@ def _operate(farm):
     farm.get("/v1/cluster/versions")
     farm.ask("POST", "/v1/cluster/finalize")
     token = farm.ask("PUT", "/v1/tokens/g/one", json={"label": "A label"}).json()["token"]
-    for path in ("/v1/whoami", "/v1/events", "/v1/events?after=9999", "/v1/openapi.json", "/v1/cluster"):
+    for path in (
+        "/v1/whoami",
+        "/v1/events",
+        "/v1/events?after=9999",
+        "/v1/usage",
+        "/v1/expiring?after_s=1",
+        "/v1/openapi.json",
+        "/v1/cluster",
+    ):
         farm.ask("GET", path, headers={"Authorization": f"Bearer {token}"})
     for method, path in (("DELETE", "g/one"), ("PUT", "g/one"), ("DELETE", "g/two"), ("GET", "g")):
         farm.ask(method, f"/v1/tokens/{path}")

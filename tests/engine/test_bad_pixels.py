@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from benchmarks.scenes import Scene
 from slicefarm.engine import Threads, reconstruct
 from slicefarm.model.recipe import Flaws, warnings_about
-from slicefarm.model.scan import FRAME_KINDS
+from slicefarm.model.scan import FRAME_KINDS, ScanSettings
 from tests.engine.scans import frames_of, reader
 
 ANGLES, COLUMNS = 300, 400
@@ -131,3 +131,9 @@ def test_each_row_reports_its_own_flaws_whatever_the_threads():
     with Threads(4) as threads:
         list(reconstruct(settings, reader(frames), threads, range(2, 20), flaws.append))
     assert flaws == [Flaws(row % 3, row) for row in range(2, 20)]
+
+
+@pytest.mark.parametrize(("bad", "warnings"), [(1, 0), (200, 2)])
+def test_only_many_repairs_are_worth_a_warning(bad, warnings):
+    settings = ScanSettings(rows=135, columns=160, angles_deg=tuple(range(0, 180, 2)), center=80, flats=1)
+    assert len(warnings_about(settings, None, Flaws(bad_pixels=bad, mended_samples=90 * bad), 135)) == warnings

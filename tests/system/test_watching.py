@@ -183,6 +183,20 @@ def test_new_shared_flats_send_no_old_scan_again_and_another_export_is_not_vouch
     assert watch.scans() == {"rock": "complete"}
 
 
+@pytest.mark.parametrize("flags", ["--bits 8 --grey-percentiles 1 99 --crop 0:4,:,4:20 --export-bin 2", "--frames"])
+def test_its_exports_are_those_that_export_writes_with_the_same_flags(watch, tmp_path, flags):
+    watch.write("rock.h5", 0)
+    assert watch.once(*flags.split()).returncode == 0
+    written_ns = (watch.out / "rock.h5").stat().st_mtime_ns
+    command = ["slicefarm", "export", f"{watch.group}/rock", tmp_path / "own.h5", "--cluster", watch.farm.file]
+    subprocess.run([*command, *flags.replace("export-", "").split()], check=True, capture_output=True, timeout=120)
+    with h5py.File(watch.out / "rock.h5") as watched, h5py.File(tmp_path / "own.h5") as own:
+        assert watched["exchange/data"].dtype.kind == "u"
+        assert np.array_equal(watched["exchange/data"], own["exchange/data"])
+    shutil.rmtree(os.environ["XDG_CACHE_HOME"], ignore_errors=True)
+    assert watch.once(*flags.split()).returncode == 0 and (watch.out / "rock.h5").stat().st_mtime_ns == written_ns
+
+
 def test_a_change_of_a_linked_file_is_noticed(watch, tmp_path):
     raw = write_hdf5(tmp_path / "raw.h5", {"data": writers.FRAMES["projections"]})
     with h5py.File(path := watch.write("rock.h5", 0), "a") as file:

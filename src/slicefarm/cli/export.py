@@ -1,54 +1,37 @@
 """The command that takes results home."""
 
 import gc
-import re
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Literal
+from typing import TYPE_CHECKING, Annotated
 
 import typer
-from msgspec.structs import replace
 
 from slicefarm.cli.batches import NAME, Batch, filled, matching, own_name, say
 from slicefarm.cli.connecting import connected
-from slicefarm.cli.flags import option
+from slicefarm.cli.export_flags import AS_SAVED, NEEDS_LEVELS, Form, export_flags
+from slicefarm.cli.flags import option, takes
 from slicefarm.cli.reports import warn
 from slicefarm.model.errors import invalid
 
 if TYPE_CHECKING:
     from slicefarm.client import AsyncClient
-    from slicefarm.export.metadata import Metadata, OnProgress, Request
-    from slicefarm.model.recipe import Recipe
+    from slicefarm.export.metadata import Metadata
 
 _STACK = "Scans of one sample at several heights"
 
 
+@takes(form=export_flags())
 @connected
 async def export(
     client: "AsyncClient",
+    form: Form,
     scans: Annotated[
         list[str], typer.Argument(metavar="GROUP/NAME", help="The scan, a pattern, or with --stack several.")
     ],
     out: Annotated[
         Path, typer.Argument(metavar="OUT", help="Ends in .h5, .zarr or .npy, or is a new or empty folder for TIFFs.")
     ],
-    bits: Annotated[int, typer.Option(metavar="8|16|32", help="32 is float. The others have one grey range.")] = 32,
-    grey_range: Annotated[
-        tuple[float, float] | None,
-        typer.Option(metavar="LOW HIGH", help="What the levels span. Default: a range that holds every value."),
-    ] = None,
-    grey_percentiles: Annotated[
-        tuple[float, float] | None,
-        typer.Option(metavar="LOW HIGH", help="Or let them span these percentiles, such as 0.1 99.9."),
-    ] = None,
     same_range: Annotated[bool, typer.Option("--same-range", help="One grey range for all that match.")] = False,
-    crop: Annotated[str | None, typer.Option(metavar="Z,Y,X", help="Only this part, such as 10:50,:,100:400.")] = None,
-    bin: Annotated[int, typer.Option(min=1, help="Average cubes of this many voxels a side.")] = 1,
-    unit: Annotated[
-        Literal["1/pixel", "1/cm"], typer.Option(help="Of attenuation. 1/cm needs the pixel size.")
-    ] = "1/pixel",
-    frames: Annotated[bool, typer.Option("--frames", help="Write the raw frames instead, as DXchange.")] = False,
-    volumes: Annotated[str | None, typer.Option(metavar="FIRST:STOP", help="Only these volumes of a series.")] = None,
-    ngff: Annotated[Literal["0.4", "0.5"] | None, typer.Option(help="The version of OME-Zarr. Default: 0.4.")] = None,
     stack: Annotated[bool, option(_STACK, "Join these scans into one volume.", "--stack")] = False,
     heights_mm: Annotated[
         str | None, option(_STACK, "The stage's, if the metadata lacks them.", metavar="0,1.5,3")
@@ -65,50 +48,30 @@ async def export(
     gc.disable()  # Imports leave no garbage, and looking for it takes a fifth of their time.
     from slicefarm.blobs.heap import keep_freed_memory
     from slicefarm.cli.progress import passing_counter, progress_bars, telling_of_stalls
-    from slicefarm.export import Stack, export_frames_async
+    from slicefarm.export import Stack
     from slicefarm.export.ranges import EVERY_VALUE, Values
-    from slicefarm.export.slices import plan_export, write_export
 
     gc.enable()
     keep_freed_memory()
-    if (grey_percentiles or same_range) and (bits == 32 or grey_range):
-        raise invalid("--grey-percentiles and --same-range need --bits 8 or 16, and take the place of --grey-range.")
+    if same_range and (form.bits == 32 or form.grey_range):
+        raise invalid(NEEDS_LEVELS)
     if stack and NAME in str(out):
         raise invalid(f"--stack makes one volume, so leave {NAME} out of OUT.")
-    if frames and (bits != 32 or grey_range or crop or bin > 1 or unit != "1/pixel" or ngff or stack):
-        raise invalid("Frames are written as they were saved. Leave out --bits, --crop and the other flags for slices.")
+    if stack and form.frames:
+        raise invalid(AS_SAVED)
     if not stack and ((len(scans) > 1 and NAME not in str(out)) or heights_mm or offsets or as_given):
         raise invalid("To join several scans, give --stack.")
-    parts = (
-        [] if crop is None else _ranges("--crop", crop, "FIRST:STOP for each of z, y and x, such as 10:50,:,100:400")
-    )
-    times = None if volumes is None else _ranges("--volumes", volumes, "FIRST:STOP, such as 10:20", count=1)[0]
     joined = Stack(scans, _numbers("--heights-mm", heights_mm), _numbers("--offsets", offsets), as_given)
-    percentiles = grey_percentiles or EVERY_VALUE
-    shared, outs = Values(percentiles), await _outs(client, scans, out)
-
-    async def planned(scan: str) -> "tuple[Request, Recipe]":
-        what = joined if stack else scan
-        return await plan_export(client, what, outs[scan], bits, grey_range, parts, bin, unit, times, ngff)
+    shared, outs = Values(form.percentiles or EVERY_VALUE), await _outs(client, scans, out)
 
     async def measure(scan: str) -> None:
-        await shared.add(client, *await planned(scan))
-
-    async def slices_written(scan: str, show: "OnProgress") -> "Metadata":
-        request, recipe = await planned(scan)
-        if grey_percentiles or same_range:
-            if not same_range:
-                await (own := Values(percentiles)).add(client, request, recipe)
-            request = replace(request, grey_range=(shared if same_range else own).grey_range())
-        return await write_export(client, request, recipe, outs[scan], show)
+        await shared.add(client, *await form.plan(client, joined if stack else scan, outs[scan]))
 
     async def write(scan: str) -> None:
         async with telling_of_stalls(client, scan):
-            with passing_counter(bars, f"{'Frames' if frames else 'Slices'} of {scan} written") as show:
-                if frames:
-                    metadata = await export_frames_async(client, scan, outs[scan], show, volumes=times)
-                else:
-                    metadata = await slices_written(scan, show)
+            with passing_counter(bars, f"{'Frames' if form.frames else 'Slices'} of {scan} written") as show:
+                what, values = joined if stack else scan, shared if same_range else None
+                metadata = await form.write(client, what, outs[scan], show, values)
         _tell(metadata, outs[scan])
 
     with progress_bars() as bars:
@@ -141,13 +104,6 @@ def _tell(metadata: "Metadata", out: Path) -> None:
     span = metadata.grey_range
     grey = f" Grey levels 0 to {2**bits - 1} stand for {span[0]:.6g} to {span[1]:.6g}." if span else ""
     say(f"{out} holds {what} of {metadata.request.title}{' and the scans below it' * stack}.{grey}")
-
-
-def _ranges(flag: str, text: str, wanted: str, count: int = 3) -> list[slice]:
-    parts = [re.fullmatch(r"([0-9]{1,9})?:([0-9]{1,9})?", part) for part in text.replace(" ", "").split(",")]
-    if len(parts) != count or None in parts:
-        raise invalid(f"{flag} is {text!r}. Give {wanted}.")
-    return [slice(*(end and int(end) for end in part.groups())) for part in parts if part]
 
 
 def _numbers(flag: str, text: str | None) -> list[float]:

@@ -23,11 +23,14 @@ def warn(warnings: Iterable[str]) -> None:
         typer.echo(f"Warning: {printable(warning)}", err=True)
 
 
-def tell(made: Recipe, told: Iterable[str]) -> None:
-    """What a reconstruction found, and those of its warnings that were not `told` at its start."""
+def tell(made: Recipe, told: Iterable[str], is_fresh: bool = False) -> None:
+    """What a reconstruction found, and those of its warnings that were not `told` at its start.
+
+    Only the sample of a fresh scan is still there to be centred.
+    """
     if made.settings.paganin and not (made.origin and made.origin.asked.sweep and made.origin.asked.sweep.setting):
         typer.echo(f"Phase retrieval used {optics_of(made.settings)}.")
-    for line in (*(f"Note: {note}" for note in made.report.notes), *made.report.advice):
+    for line in (*(f"Note: {note}" for note in made.report.notes), *made.report.advice * is_fresh):
         typer.echo(printable(line))
     if (search := made.search) and search.by_row:
         typer.echo(
@@ -91,6 +94,7 @@ def scan_report(scan: str, status: ScanStatus, recipe: Recipe) -> str:
         ["Rings", "by sorting" * bool(settings.ring_method)],
         ["Hardening", ", ".join(f"{factor:g}" for factor in settings.beam_hardening or ())],
         *(["Step", printable(f"{step}, at version {step.found.version}")] for step in settings.own_steps),
+        ["Repaired", f"{bad:,} of the detector's pixels" if (bad := recipe.flaws.bad_pixels) else ""],
         ["Zingers", "removed" * settings.remove_zingers],
         ["Flats", f"interpolated towards the last {settings.closing_flats}" if settings.closing_flats else ""],
         ["Phase", f"Paganin, with {optics_of(settings)}" if settings.paganin else ""],

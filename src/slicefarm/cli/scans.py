@@ -256,7 +256,7 @@ async def _follow_file(
     with progress_bars() as bars:
         settings = await Follower(client, scan, growing, reuse, quiet_s, counter(bars, "Frames saved")).run()
         await follow(client, scan, bars)
-    tell(await client.recipe(scan), ())
+    tell(await client.recipe(scan), (), is_fresh=True)
     _tell_final(scan, settings)
 
 

@@ -12,6 +12,7 @@ import typer
 
 from slicefarm.cli.batches import NAME, filled
 from slicefarm.cli.connecting import Cluster, PatienceS, connected
+from slicefarm.cli.export_flags import Form, export_flags
 from slicefarm.cli.flags import metadata_flag, recipe_flags, takes
 from slicefarm.cli.reports import printable
 from slicefarm.cli.scans import Sending, file_flags, sending_flags
@@ -32,17 +33,17 @@ _LONGEST_NAME = MAX_NAME_LENGTH - len("~999")
 class _Exports:
     folder: Path
     templates: list[str]
-    bits: int
+    form: Form
 
     def check(self) -> None:
         from slicefarm.export.formats import format_of
 
-        if self.bits not in (8, 16, 32):
-            raise invalid(f"An export has 8, 16 or 32 bits, not {self.bits}.")
         for template in self.templates:
             if NAME not in template:
                 raise invalid(f"--export {template} would be the same for all scans. Put {NAME} in it.")
             format_of(Path(template))
+            if self.form.frames and self._inside(template):
+                raise invalid(f"--export {template} would be taken for a scan. Put frames outside {self.folder}.")
             if self._inside(template)[:1] in [(NAME + suffix,) for suffix in ("", ".h5", ".hdf5", ".hdf")]:
                 raise invalid(f"--export {template} could be taken for a scan. Give the exports a folder of their own.")
 
@@ -79,23 +80,30 @@ class _Exports:
 
     async def write(self, client: "AsyncClient", scan: str, unasked: list[str]) -> list[str]:
         """An export that is there stays. No new one is made of a scan that has something `unasked`."""
-        from slicefarm.export import export_slices_async
-        from slicefarm.export.draft import is_export, is_export_of
+        from slicefarm.export.draft import is_export
+        from slicefarm.export.metadata import unwatched
 
         paths = [filled(template, scan.partition("/")[2]) for template in self.templates]
         for out in map(Path, paths):
-            if not is_export_of((await client.recipe(scan)).id, self.bits, out):
+            if not await self.form.is_written(client, scan, out):
                 if unasked and not is_export(out):
                     raise invalid(
                         f"{scan} was sent with other flags, and has {' and '.join(unasked)}, so {out} is not written. "
                         "Use `slicefarm export` for the scan as it is, or `slicefarm rerun` first to change it."
                     )
-                await export_slices_async(client, scan, out, self.bits)
+                await self.form.write(client, scan, out, unwatched)
         return paths
 
 
-@takes(flags=file_flags, sending=sending_flags, metadata=metadata_flag, recipe=recipe_flags())
+@takes(
+    flags=file_flags,
+    sending=sending_flags,
+    metadata=metadata_flag,
+    recipe=recipe_flags(),
+    form=export_flags("--export-"),
+)
 def watch(
+    form: Form,
     flags: dict[str, Any],
     sending: Sending,
     metadata: ScanMetadata,
@@ -107,7 +115,6 @@ def watch(
         list[str] | None,
         typer.Option(metavar="OUT", help="Export each result, as in 'out/{name}.h5'. Repeat for more."),
     ] = None,
-    bits: Annotated[int, typer.Option(metavar="8|16|32", help="Of the exports. 32 is float.")] = 32,
     match: Annotated[str, typer.Option(metavar="PATTERN", help="Only these, such as 'rock_*' or '*/*.nx'.")] = "*",
     jobs: Annotated[int, typer.Option(min=1, max=64, help="How many finished scans to send at once.")] = 4,
     once: Annotated[bool, typer.Option("--once", help="Stop when no scan is left. Exit with 1 if any failed.")] = False,
@@ -124,7 +131,7 @@ def watch(
     from slicefarm.sources.files.contents import reading
     from slicefarm.sources.files.growing import GrowingScan
 
-    choices, exports = sending.choices(flags, recipe, metadata), _Exports(folder, export or [], bits)
+    choices, exports = sending.choices(flags, recipe, metadata), _Exports(folder, export or [], form)
     if not is_dir(folder):
         raise invalid(f"There is no folder {folder}.")
     if choices.angle_range and not choices.planned:

@@ -213,14 +213,12 @@ def _finished(out: Path, request: Request, kind: type[Volume]) -> Metadata | Non
     return metadata
 
 
-def is_export_of(scan_id: str, bits: int, out: Path) -> bool:
-    """Whether it is a whole one of all slices as they are, with no draft left. Its pixels are not read."""
+def finished_request(out: Path) -> Request | None:
+    """What it holds, if it is a whole export with no draft left. Its pixels are not read."""
     out = out.expanduser()
     with contextlib.suppress(OSError, LookupError, TypeError, msgspec.DecodeError):
-        found = format_of(out).read_metadata(out).request
-        is_plain = found.content == "slices" and not (found.region or found.grey_range or found.stack or found.volumes)
-        return is_plain and (found.scan_id, found.bits) == (scan_id, bits) and not _has_draft(out)
-    return False
+        return None if _has_draft(out) else format_of(out).read_metadata(out).request
+    return None
 
 
 def is_export(out: Path) -> bool:

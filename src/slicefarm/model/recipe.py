@@ -38,6 +38,8 @@ CHECK_THE_CENTER = "Check it with a sweep."
 INCOMPLETE = "INCOMPLETE"
 _UNSTITCHED, _WIDE_DESPITE_SKIPS = (tuple(f"slicefarm 0.{minor}." for minor in range(stop)) for stop in (5, 8))
 _MANY_MENDED = 0.05
+_FEW_REPAIRED = 0.001
+"""A sound detector has up to this share of bad pixels, so they need no action. The recipe still counts them."""
 _NO_BEAM_SHARE = 0.5
 
 Reason = Literal["fill", "no_beam", "no_sample", "lit", "sample"]
@@ -436,9 +438,9 @@ def warnings_about(
             f"The open beam saturates {flaws.saturated_pixels:,} of {pixels:,} detector pixels. "
             "Values are wrong wherever the sample was seen through them. Shorten the exposure."
         )
-    if flaws.bad_pixels:
+    if flaws.bad_pixels > _FEW_REPAIRED * pixels:
         found.append(f"{flaws.bad_pixels:,} of {pixels:,} detector pixels are bad, and were filled from neighbours.")
-    if flaws.mended_samples:
+    if flaws.mended_samples > _FEW_REPAIRED * pixels * angles:
         many = flaws.mended_samples > _MANY_MENDED * pixels * angles and not flaws.saturated_pixels
         found.append(
             f"{flaws.mended_samples:,} of {pixels * angles:,} counts were at or below the dark, saturated or "

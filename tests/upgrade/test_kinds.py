@@ -73,6 +73,7 @@ def has_layers(blobs):
     return any(magic == STRIPS_MAGIC and blocks > 1 for magic, blocks, _ in map(HEADER.unpack_from, blobs))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("releases", ["0.4.0", "0.5.0", "0.4.0-0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "0.10.0"])
 def test_answers_last_through_an_interrupted_upgrade_and_two_restarts(tmp_path, releases):
     (fixture,) = Path(__file__).parent.glob(f"kinds-{releases}.*")

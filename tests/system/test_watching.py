@@ -187,6 +187,7 @@ def test_new_shared_flats_send_no_old_scan_again_and_another_export_is_not_vouch
 def test_its_exports_are_those_that_export_writes_with_the_same_flags(watch, tmp_path, flags):
     assert ("would be taken for a scan" in watch.once(*flags.split()).stderr) == (flags == "--frames")
     watch.out = tmp_path / "elsewhere"
+    watch.flags[-1] = watch.out / "{name}.h5"
     watch.write("rock.h5", 0)
     assert watch.once(*flags.split()).returncode == 0
     written_ns = (watch.out / "rock.h5").stat().st_mtime_ns

@@ -6,8 +6,10 @@ from pathlib import Path
 import pytest
 import typer
 
+from docs import generate
 from journal.bugs import index as bugs
 from slicefarm.cli import app
+from slicefarm.model import config
 
 ROOT = Path(__file__).resolve().parents[1]
 PAGES = sorted(page for folder in ("", "docs/", "journal/**/", "experiments/") for page in ROOT.glob(f"{folder}*.md"))
@@ -48,6 +50,14 @@ def test_an_index_lists_every_page(index, folder):
 def test_the_index_of_bugs_is_current_and_lists_every_entry():
     assert bugs.INDEX.read_text() == bugs.index(), "Run: python -m journal.bugs.index"
     assert set(bugs.INDEX.parent.glob("*/*.md")) <= {target for target, _ in links(bugs.INDEX)}
+
+
+def test_the_reference_is_current_and_has_every_key():
+    for page, text in generate.pages().items():
+        assert page.read_text() == text, "Run: python -m docs.generate"
+    kinds = config.ClusterConfig, config.LedgerNode, config.StoreNode, config.WorkerSettings, config.Capacities
+    listed = re.findall(r"^\| `(\w+)`", (ROOT / "docs/configuration.md").read_text(), re.MULTILINE)
+    assert {key for kind in kinds for key in kind.__struct_fields__} == set(listed)
 
 
 def test_the_manual_names_only_files_that_exist():

@@ -35,14 +35,19 @@ class Node(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid
 
     role: ClassVar[Role] = "coordinator"
     name: Text
+    """One that no other node has."""
     host: str = "127.0.0.1"
     """The name or address that others dial."""
     listen: Text | None = None
     """The one that the node listens on, if that differs, as in a container or behind NAT. 0.0.0.0 means all."""
     port: Port
+    """Its TCP port."""
     data_dir: Text
+    """The absolute path of its own folder, on a local disk. The node locks it, and closes it to other users. It refuses
+    an open one that is another user's, or is shared like `/tmp`."""
     rack: Text | None = None
-    """Nodes that may fail together, as with one power supply or switch. Two copies go to two racks."""
+    """Nodes that may fail together, as with one power supply or switch. Two copies go to two racks. See
+    docs/deployment.md#racks."""
     tls: bool | None = None
     """By default every node uses TLS unless its host is loopback. The cluster's `tls` overrides this."""
     certificate: str | None = None
@@ -67,19 +72,20 @@ class Node(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid
 class LedgerNode(Node, frozen=True, kw_only=True):
     role: ClassVar[Role] = "ledger"
     peer_port: Port | None = None
-    """For traffic between etcd members."""
+    """For traffic between ledger members. etcd needs it."""
 
 
 class StoreNode(Node, frozen=True, kw_only=True):
     role: ClassVar[Role] = "store"
     machine: str | None = None
-    """Stores on one machine never hold both copies of anything. Defaults to the host."""
+    """Stores on one machine never hold both copies of anything. Defaults to the host. For a store beside a worker, give
+    the worker's name."""
     zone: Placement = "tier"
-    """In the storage tier, or beside a worker."""
+    """`nodes` for a store beside a worker."""
     disk_share: Positive = 1.0
     """The part of its file system that this store may count on, where several stores share one."""
     cores: Count | None = None
-    """Defaults to all that it may run on, up to 16."""
+    """Those that admission counts on. Defaults to all that it may use, up to 16. Lower it on a shared machine."""
     view_cache_mb: Annotated[float, msgspec.Meta(ge=0)] | None = None
     """For decoded slices that viewers look at. Defaults to a quarter of the memory, shared among a host's stores."""
 
@@ -88,22 +94,24 @@ class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     """Defaults for every worker. Workers listen on no port and need not be listed."""
 
     zone: Placement = "nodes"
-    """`tier` for a worker on the stores' side of the link. In scaled runs, one such worker cut a re-run from 17 s to
-    5 s. It is off because compute nodes are usually beyond the link. Turn it on for spare cores in the tier, if re-runs
-    or cold scans wait for the link. See journal/layers.md."""
+    """`tier` for a worker on the stores' side of the link. In scaled runs, one such worker cut a re-run from 17 s to 5
+    s. It is off because compute nodes are usually beyond the link. Turn it on for spare cores in the tier, if re-runs
+    or cold scans wait for the link. Admission does not count on it. See journal/layers.md."""
     rack: Text | None = None
     """Admission and health allow for the loss of all workers in one rack."""
     ephemeral: bool = False
     """It may end at any time, so nobody misses it. It is off because a machine of one's own should be missed. Turn it
     on for batch jobs and preemptible machines. See journal/health.md."""
     cores: Count | None = None
-    """Defaults to all that the process may use."""
+    """Defaults to all that it may use."""
     memory_mb: Positive | None = None
-    """For running sums. Defaults to half of the machine's memory."""
+    """For running sums. Defaults to half of the machine's memory. A container's or a batch job's limit lowers this and
+    `staging_mb`. See docs/sectors.md#scans-beyond-the-workers-memory."""
     limit_share: Annotated[float, msgspec.Meta(gt=0, le=1)] = 1.0
     """The part of a container's memory limit that a worker may count on, where several nodes share the container."""
     reserve_mb: Annotated[float, msgspec.Meta(ge=0)] | None = None
-    """How much of that is made ready at the start. Defaults to 500 a core."""
+    """How much of `memory_mb` is claimed at the start, to speed up the first scan. Defaults to 600 a core, or 0 under
+    `up`. The system may take it back while the worker is idle. Up to half as much again is kept for buffers."""
     staging_mb: Positive = 600
     """For frames that are fetched and not yet computed."""
     cache_mb: Annotated[float, msgspec.Meta(ge=0)] | None = None
@@ -113,8 +121,9 @@ class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     """Caps the worker at this many 10^9 updates a second, by burning CPU. That makes a small run compute-bound. It is
     off because it only slows the work, so set it only in tests and benchmarks. See journal/when-to-fetch.md."""
     chunk_angles: Count | None = None
-    """By default as many as make 4 MB, around which the tail is flat. Fewer need less memory and cost more computing,
-    so set it only to measure another engine or network. See journal/task-and-chunk-sizes.md."""
+    """How many projections it fetches at a time: by default about 8 MB and at least 64, or fewer on a slow link or with
+    little memory. Fewer need less memory and cost more computing, so set it only to measure another engine or network.
+    See journal/task-and-chunk-sizes.md."""
     prefetch_chunks: Annotated[int, msgspec.Meta(ge=0)] | None = None
     """How far fetching may run ahead of computing. A limit saves memory, but cost up to 5 s of tail with flats last,
     so by default there is only `staging_mb`. Set it to compare ways of staging. See journal/task-and-chunk-sizes.md."""
@@ -135,28 +144,36 @@ class ClusterConfig(
     msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True, dict=True
 ):
     secret: Secret = ""
-    """Every token and certificate is derived from it. Of the nodes, only coordinators need it."""
+    """At least 32 characters, as from `openssl rand -hex 32`. Every token and certificate is derived from it. Of the
+    nodes, only coordinators need it."""
     next_secret: Secret = ""
+    """While the secret is being changed, nodes also accept what is derived from this. See
+    docs/access.md#change-the-secret."""
     previous_secret: Secret = ""
-    """While the secret is being changed, nodes also accept whatever is derived from one of these two."""
+    """Likewise."""
     ledgers: list[LedgerNode]
-    """One is a SQLite ledger. Three or five are etcd members."""
+    """Three or five nodes, for etcd. A single one uses SQLite, and all nodes must then have the same `host`."""
     coordinators: list[Node]
+    """One leads, and the others stand by."""
     stores: list[StoreNode]
-    """For all three lists, roles ask `membership` instead."""
+    """They need at least two machines of the tier.
+
+    For all three lists, roles ask `membership` instead."""
     tls: bool | None = None
-    """Turns TLS on or off for every node."""
+    """Turns TLS on or off for every node. See docs/access.md#tls."""
     authority: str | None = None
     """A PEM file with the root that signed the facility's certificates."""
     workers: WorkerSettings = WorkerSettings()
+    """The table with the keys of all workers."""
     least_workers: Count = 1
     """Health warns while fewer can take work."""
     placement: Placement = "tier"
     """`nodes` first saves slices beside the workers, which cut the tail of unrounded slices from 25 s to 2 s. It is off
-    because it needs stores there, and a reader of the whole volume waited twice as long. Turn it on if people look at
-    a few slices and move on, or if the link is shared. See journal/placement.md."""
+    because it needs stores there on two machines, and a reader of the whole volume waited twice as long. Turn it on if
+    people look at a few slices and move on, or if the link is shared. See journal/placement.md."""
     link_mb_s: Positive | None = None
-    """What the link between the workers and the tier carries each way. It takes the place of the first probe."""
+    """What the link between the workers and the tier carries each way. It takes the place of the first probe, and real
+    traffic corrects it. It is no cap. See docs/admission.md#measuring."""
     link_shared: bool = False
     """Whether the link's two directions share `link_mb_s`, so that admission adds up their traffic from the start. It
     is off because most links are duplex, and a probe finds the others. Turn it on with `link_mb_s` for such a link.
@@ -169,28 +186,34 @@ class ClusterConfig(
     off because the scheduler sizes tasks for each scan, so set it only in tests and to measure that choice.
     See journal/task-and-chunk-sizes.md."""
     ledger_dead_after_s: Positive = 60.0
-    """An etcd member that has been away for so long loses its vote, until it rejoins."""
+    """An etcd member that has been away for so long loses its vote, until it rejoins. See
+    docs/ledger.md#a-member-that-stays-away."""
     stall_after_s: Positive = 15.0
+    """A scan is stalled after so long without a frame, or after three of its frame intervals if that is longer."""
     repair_after_s: Positive = 600.0
     """How long a store may be silent before its copies of ended scans are made again. Running scans do not wait."""
     ended_copies: Literal[2, 3] | None = None
     """Of a scan that has ended. By default three if the tier has six machines or more, and otherwise two."""
     archive_dir: Text | None = None
-    """A folder on the facility's file system that every store of the tier has mounted, or s3://BUCKET/PREFIX."""
+    """A folder on the facility's file system that every store of the tier has mounted, or s3://BUCKET/PREFIX. See
+    docs/archive.md."""
     s3_access: Text | None = None
-    """For the latter, a file on those stores with the endpoint and the keys."""
+    """For an archive on S3, a file on those stores with the endpoint and the keys. See docs/s3.md."""
     archive_after_s: Positive | None = None
     """Ended scans are archived this long after they were accepted. By default, only when someone asks."""
     delete_after_s: Positive | None = None
-    """Scans are deleted this long after they ended, unless they are kept. By default none is."""
+    """Scans are deleted this long after they ended, unless they are kept. By default none is. See
+    docs/retention.md#expiry."""
     group_share: Annotated[float, msgspec.Meta(gt=0, le=1)] = GROUP_SHARE
-    """The part of capacity and disk that one group may take while others use the cluster."""
+    """The part of capacity and disk that one group may take while others use the cluster. It is above 0, and at most 1.
+    See docs/retention.md#shares."""
     viewers_url: Annotated[str, msgspec.Meta(pattern=r"^https?://([\w.-]+|\[[0-9a-fA-F:]+\])(:\d+)?\Z")] | None = None
     """One address for all coordinators, such as a name in DNS with each one's address. Viewers' links then name it."""
     relays: dict[str, str] = {}
-    """Maps a node's URL to the URL by which it is reached from the other side of the link."""
+    """Maps a node's URL to the URL by which it is reached from the other side of the link. Both must have the same
+    scheme."""
     keys: Keys | None = None
-    """In a role's file, these stand in for the secret."""
+    """Only in a role's file, where they stand in for the secret."""
 
     def __post_init__(self) -> None:
         if bool(self.secret) == bool(self.keys):

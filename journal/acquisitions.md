@@ -47,7 +47,7 @@ A sender that kept URLs from before the restore can still bind it first, at a st
 
 ## Commands
 
-`submit`, `watch` and `simulate` use the digest of the first projection that is not blank, since blanks, flats and darks are often shared. A finished file adds [a digest of all its frames](bugs/clients/files-that-differ-in-the-middle.md), and no other sender takes that name. `submit` still compares every saved frame, because a follower or another program may have begun the scan.
+`submit`, `watch` and `simulate` use the digest of the first projection that is not blank, since blanks, flats and darks are often shared. A finished file of up to 1 GiB adds [a digest of all its frames](bugs/clients/files-that-differ-in-the-middle.md), and no other sender takes that name. `submit` still compares every saved frame, because a follower or another program may have begun the scan.
 If those include such a projection, it has the scan handed over. It no longer waits for another sender to fall silent.
 
 Bridges use a digest of what the detector calls the series: its unique id, or the first projection's id and time. A spool from before has none, so its scan takes the name that the cluster gave it.
@@ -76,4 +76,14 @@ A store that still knows the old name writes that sender's frames in flight with
 ## Reading the file once more
 
 Naming a file after all its frames took 0.69 to 0.82 s a GB in memory, since HDF5 reads in one thread at a time. Large uncompressed frames are now read beside it, by eight threads.
-That took 0.32 to 0.48 s a GB, in six runs of each in turn on 32 crowded cores. Sending reads them the same way. A file that does not fit in memory still crosses its disk twice.
+That took 0.32 to 0.48 s a GB, in six runs of each in turn on 32 crowded cores. Sending reads them the same way.
+
+That was still slower than 0.10.0: 0.3 s a GB for plain frames and 1.2 to 1.4 for gzip, and a file that does not fit in memory crossed its disk twice.
+
+| Option | Verdict |
+|---|---|
+| The digest while the frames are sent | It hides the wait, but not the CPU or the disk. Until it is known, the scan is as open as with no digest |
+| No digest for any file | Every resumption from a copy would be a handover, so `rebuild` would have to order many. Two copies at once would take turns for ever |
+| A file of over 1 GiB is named after its inodes, sizes and times | Chosen. It is read once, and the same file resumes under the same name. Only a copy pays for the digest, and has the scan handed over |
+
+So a large file's unfinished scan can go, whole, to one other file that has all its saved frames, as in 0.10.0. Nothing could tell such a file from a copy without having read the first to its end. Files that were written in the last two seconds still get the digest, since their times may not show a further write.

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import math
+import os
 import time
 import uuid
 
@@ -22,7 +24,7 @@ from slicefarm.detector.submission import send_file
 from slicefarm.model.flips import FLIPPED_BACK
 from slicefarm.model.scan import MAX_DEADLINE_S
 from slicefarm.sources.dxchange import write_dxchange
-from slicefarm.sources.files import Choices, open_scan
+from slicefarm.sources.files import Choices, comparison, open_scan
 from slicefarm.sources.files.assembly import ZEROS_LAST
 from slicefarm.sources.files.growing import GrowingScan
 from slicefarm.sources.source import read_frame
@@ -294,6 +296,60 @@ async def test_a_file_resumes_a_scan_that_was_handed_over_to_it(client, scan):
         await send_file(client, scan, File(MIDDLE))
     await send_file(client, scan, File())
     assert await held(client, scan) == File().pixels()
+
+
+@pytest.fixture
+def large_files(tmp_path, monkeypatch):
+    """Opens one by name. Each counts as large, and as long at rest."""
+    monkeypatch.setattr(submission, "_READ_TWICE_BYTES", 0)
+    monkeypatch.setattr(comparison, "_TICK_S", -math.inf)
+    for name, differing in ("same", []), ("copy", []), ("other", MIDDLE):
+        write_dxchange(File(differing), tmp_path / f"{name}.h5")
+    return lambda name: comparison.Guard(tmp_path / f"{name}.h5", Choices())
+
+
+async def send_guarded(client, scan, guard, on_acknowledged=lambda: None):
+    with guard:
+        await send_file(client, scan, guard.source, on_acknowledged, guard=guard)
+
+
+async def test_a_large_file_is_read_once_and_again_once_when_it_resumes(client, scan, large_files, monkeypatch):
+    def interrupt():
+        raise InterruptedError
+
+    monkeypatch.setattr(submission, "acquisition_in", None)
+    with pytest.raises(InterruptedError):
+        await send_guarded(client, scan, large_files("same"), interrupt)
+    await send_guarded(client, scan, large_files("same"))
+    assert await held(client, scan) == File().pixels()
+
+
+@pytest.mark.parametrize("rival", ["copy", "other"])
+async def test_a_large_file_that_is_overtaken_adds_no_more(client, cluster_file, scan, large_files, monkeypatch, rival):
+    async def then_the_rival(sender, *arguments):
+        await stream(sender, *arguments)
+        if sender is client and not overtaken:
+            overtaken.append(True)
+            async with AsyncClient.from_file(cluster_file) as second:
+                with large_files(rival) as guard, contextlib.suppress(InterruptedError):
+                    await send_file(second, scan, guard.source, guard=guard)
+        elif sender is not client and len(arguments[2]) == 1 and arguments[2][0].kind == "flats":
+            raise InterruptedError
+
+    stream, overtaken = submission.stream, []
+    monkeypatch.setattr(submission, "stream", then_the_rival)
+    with pytest.raises(Problem, match="holds the acquisition") if rival == "other" else contextlib.nullcontext():
+        await send_guarded(client, scan, large_files("same"))
+    monkeypatch.setattr(submission, "stream", stream)
+    await send_guarded(client, scan, large_files(rival))
+    assert await held(client, scan) == File(MIDDLE * (rival == "other")).pixels()
+
+
+def test_a_large_file_that_is_written_to_gets_another_name(large_files, tmp_path):
+    with large_files("same") as first, large_files("same") as again:
+        os.utime(tmp_path / "same.h5", ns=(0, 0))
+        with large_files("same") as later:
+            assert first.identity == again.identity != later.identity
 
 
 def test_only_followers_of_the_same_files_share_a_name(tmp_path):

@@ -6,7 +6,7 @@ Found by reading [the outside checks](../../outside-checks-0.11.md), which had a
 
 **Cause.** The name had only the first and last frames. A file could also take over another's name once the scan had stalled, while the other might resume at any time.
 
-**Fix.** A finished file's name has a digest of every frame, and no other sender takes it over.
+**Fix.** A finished file's name has a digest of every frame, and no other sender takes it over. [Large files](../../acquisitions.md#reading-the-file-once-more) now go as followers do.
 So a file that is mended halfway now needs a new name: nothing tells it from a retake.
 
 | Option | Verdict |

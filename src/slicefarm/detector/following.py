@@ -23,10 +23,10 @@ from msgspec.structs import replace
 
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
-from slicefarm.detector.joining import acquisition_at, acquisition_in, declarations, saved_frames, with_recipe_of
+from slicefarm.detector.joining import acquisition_at, bound_to, declarations, saved_frames, with_recipe_of
 from slicefarm.detector.schedule import Frame, frames_of
 from slicefarm.detector.stream import frames_held
-from slicefarm.detector.submission import send_rounds, vet_frames, when_there_is_room
+from slicefarm.detector.submission import name_for, send_rounds, vet_frames, when_there_is_room
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.paths import is_dir
 from slicefarm.model.scan import MAX_DEADLINE_S, ScanSettings
@@ -167,7 +167,7 @@ class Follower:
     async def send_finished(self, guard: Guard, on_new: Callable[[], Awaitable[object]] | None = None) -> ScanSettings:
         """It carries on with a scan that was begun while the file was being written."""
         await self.vet(source := guard.source)
-        self._acquisition = own = await asyncio.to_thread(acquisition_in, guard.read, source.settings, source.readers)
+        self._acquisition = own = await name_for(self._client, self._scan, source, source.readers, guard)
         settings, is_new = await self._open(replace(source.settings, deadline_s=MAX_DEADLINE_S), source.jitters)
         if is_new and on_new:
             await on_new()
@@ -250,7 +250,7 @@ class Follower:
             await self._reuse.send_frames(self._client, self._scan, settings)
             await self._finish(planned, declared, [frame for frame in own if frame not in saved])
         except Problem as problem:
-            if problem.code != "conflict" or (await self._client.status(self._scan)).acquisition in (None, acquisition):
+            if problem.code != "conflict" or await bound_to(self._client, self._scan) in (None, acquisition):
                 raise
             log.warning("%s has another sender, so %s is sent once it is finished.", self._scan, self._path)
             self._sent = 0

@@ -76,11 +76,27 @@ def acquisition_in(read: FrameReader, settings: ScanSettings, readers: int) -> s
 
     No sample would do, since a retake may leave any of the old frames in place. See journal/acquisitions.md.
     """
-    lit = (pixels for index in range(settings.angles) if (pixels := read("projections", index)).any())
-    first = next(itertools.chain(lit, [np.zeros(0)]))
+    first = acquisition_of(first_lit(read, settings))
     # Backwards, so that the frames which are sent first are still in the system's cache.
-    digests = digests_of(read, frames_of(settings)[::-1], readers)
-    return f"{acquisition_of(first)}-{digest_of(''.join(digests).encode())}"
+    return f"{first}-{digest_of(''.join(digests_of(read, frames_of(settings)[::-1], readers)).encode())}"
+
+
+def first_lit(read: FrameReader, settings: ScanSettings) -> Pixels:
+    lit = (pixels for index in range(settings.angles) if (pixels := read("projections", index)).any())
+    return next(itertools.chain(lit, [np.zeros(0)]))
+
+
+def is_of_every_frame(acquisition: str) -> bool:
+    return bool(re.fullmatch("[0-9a-f]{32}-[0-9a-f]{32}", acquisition))
+
+
+async def bound_to(client: AsyncClient, scan: str) -> str | None:
+    try:
+        return (await client.status(scan)).acquisition
+    except Problem as problem:
+        if problem.code != "unknown_scan":
+            raise
+        return None
 
 
 def acquisition_at(path: Path, choices: Choices, first_projection: Pixels) -> str:
@@ -92,16 +108,16 @@ def acquisition_at(path: Path, choices: Choices, first_projection: Pixels) -> st
 async def take_over(
     client: AsyncClient, scan: str, settings: ScanSettings, own: str, compared: Collection[Frame]
 ) -> bool:
-    """Has a scan that a follower or another program began handed over to the finished file that `own` names.
+    """Has a scan that another sender began handed over to the finished file, whose every frame `own` names.
 
     The stores have found the `compared` frames to be that file's own. False if the scan has others by now.
     Only a projection that is not blank shows that they are of one taking.
-    A finished file keeps its scan, since its name says what the missing frames are, and it may yet send them.
+    A name that says what the missing frames are keeps its scan, since that file may yet send them.
     """
     status = await client.status(scan)
     if not (bound := status.acquisition) or status.state not in ("acquiring", "stalled"):
         return True
-    if is_successor(bound) or re.fullmatch("[0-9a-f]{32}-[0-9a-f]{32}", bound):
+    if is_successor(bound) or is_of_every_frame(bound):
         if bound.endswith(f">{own}"):
             await client.open(scan, settings, bound)
         return True

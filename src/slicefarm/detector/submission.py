@@ -1,6 +1,6 @@
 """Sending a file. It has no clock, so it can wait for room, and goes as fast as the cluster takes it.
 
-Its acquisition is named after all its frames, so another file's are refused. But a follower or another program may
+Its acquisition is named after its files or all its frames, so another file's are refused. But another sender may
 have begun the scan, and only a store can say whether a slot's pixels are the file's own: it refuses others.
 So a file goes in *rounds*, each acknowledged whole before the next begins:
 
@@ -25,7 +25,15 @@ from msgspec import UNSET
 
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
-from slicefarm.detector.joining import acquisition_in, saved_frames, take_over
+from slicefarm.detector.joining import (
+    acquisition_in,
+    acquisition_of,
+    bound_to,
+    first_lit,
+    is_of_every_frame,
+    saved_frames,
+    take_over,
+)
 from slicefarm.detector.schedule import Exposure, Frame, frames_of
 from slicefarm.detector.stream import FrameReader, stream
 from slicefarm.engine.check import check_scan, refuse_mixed_up_frames, refuse_wrong_angles, report_of
@@ -43,6 +51,8 @@ T = TypeVar("T")
 _NOTHING = Reuse()
 _VETTED = 5
 """Up to so many lent flats and darks are checked with the file's frames. One alone might be a bad one."""
+_READ_TWICE_BYTES = 1 << 30
+"""That takes under a second."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -93,7 +103,7 @@ async def send_file(
 ) -> None:
     """Returns once every frame is saved. Running it again carries on with the same scan. Files need their `guard`."""
     settings = await _own_settings(client, source, reuse)
-    acquisition = await asyncio.to_thread(acquisition_in, _reader(source, guard), source.settings, readers)
+    acquisition = await name_for(client, scan, source, readers, guard)
     try:
         is_new = await when_there_is_room(lambda: client.open(scan, settings, acquisition))
     except Problem as problem:
@@ -102,6 +112,16 @@ async def send_file(
         settings = await declared_settings(client, scan, source, reuse)
         is_new = await when_there_is_room(lambda: client.open(scan, settings, acquisition))
     await send_rounds(client, scan, source, settings, acquisition, is_new, on_acknowledged, readers, reuse, guard)
+
+
+async def name_for(client: AsyncClient, scan: str, source: Source, readers: int, guard: Guard | None) -> str:
+    """A large file is named as a follower's is, unless it must take the scan over. So it is read only once."""
+    read, settings = _reader(source, guard), source.settings
+    if guard and guard.identity and settings.frames * settings.frame_bytes > _READ_TWICE_BYTES:
+        own = f"{acquisition_of(await asyncio.to_thread(first_lit, read, settings))}@{guard.identity}"
+        if await bound_to(client, scan) in (None, own):
+            return own
+    return await asyncio.to_thread(acquisition_in, read, settings, readers)
 
 
 async def send_rounds(
@@ -124,19 +144,31 @@ async def send_rounds(
         own = [Exposure(kind, index, due_s=0.0) for kind, index in frames if kind not in reuse.lenders]
         await stream(client, scan, settings, own, read, time.time(), on_acknowledged, readers, measured_deg)
 
-    saved, is_own = dict[Frame, None](), is_new
-    while not is_own:
-        await send(more := [frame for frame in await saved_frames(client, scan, settings) if frame not in saved])
-        saved |= dict.fromkeys(more)
-        is_own = not saved or await take_over(client, scan, settings, acquisition, saved)
-    *early, last = _rounds([frame for frame in frames_of(settings) if frame not in saved])
-    for frames in early:
-        await send(frames)
-    if guard:
-        for frame in (frame for frame in last if frame[0] not in reuse.lenders):
-            await asyncio.to_thread(guard.read, *frame)  # So that it is compared too.
-        await asyncio.to_thread(guard.confirm)
-    await send(last)
+    async def send_all() -> None:
+        saved, is_own = dict[Frame, None](), is_new
+        while not is_own:
+            await send(more := [frame for frame in await saved_frames(client, scan, settings) if frame not in saved])
+            saved |= dict.fromkeys(more)
+            may_take = saved and is_of_every_frame(acquisition)
+            is_own = not may_take or await take_over(client, scan, settings, acquisition, saved)
+        *early, last = _rounds([frame for frame in frames_of(settings) if frame not in saved])
+        for frames in early:
+            await send(frames)
+        if guard:
+            for frame in (frame for frame in last if frame[0] not in reuse.lenders):
+                await asyncio.to_thread(guard.read, *frame)  # So that it is compared too.
+            await asyncio.to_thread(guard.confirm)
+        await send(last)
+
+    try:
+        await send_all()
+    except Problem as problem:
+        may_be_a_copy = problem.code == "conflict" and not is_of_every_frame(acquisition)
+        if not may_be_a_copy or await bound_to(client, scan) == acquisition:
+            raise
+        acquisition, is_new = await asyncio.to_thread(acquisition_in, read, source.settings, readers), False
+        await client.open(scan, settings, acquisition)
+        await send_all()
 
 
 def _reader(source: Source, guard: Guard | None) -> FrameReader:

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from slicefarm.model.errors import Problem
@@ -80,6 +81,13 @@ class Guard(contextlib.ExitStack):
         if source.settings.is_series:  # Its volumes turn final before its last frame, so it cannot wait for `confirm`.
             slots = ((kind, index) for kind in FRAME_KINDS for index in range(source.settings.count(kind)))
             self._beside = sorted(source.files - {source.frame(*slot).stack.path for slot in slots})[:_MOST_BESIDE]
+
+    @property
+    def identity(self) -> str | None:
+        """Only a reader of these very files, as they are now, has the same. None if their times cannot show that."""
+        stamps = sorted(stamp.of_writes for stamp in self.stamps.values() if stamp)
+        encoded = msgspec.json.encode([stamps, self._choices], order="deterministic")
+        return None if self._is_in_doubt else digest_of(encoded)
 
     def read(self, kind: FrameKind, index: int) -> Pixels:
         """It gives nothing from a file that has been written to, so the scan can still be finished from a copy."""

@@ -111,3 +111,17 @@ The re-run took 10.9 s, and fetched about 1 GB.
 
 Flats last, golden angles and 1,500 angles have not run at full size since 0.9.0, nor have phase retrieval's narrower margins and the early search. On one machine the link does not decide how many workers a phase scan gets.
 **Which step holds each of these behind a real link?** The layout is the same, with one run of each.
+
+The code is that of 78288747, and rounding follows the noise. Every slice had the reference's digest.
+
+| Seconds | Ordinary | Again | Phase retrieval | Flats last, plain | 1,500 angles | Golden, plain |
+|---|---|---|---|---|---|---|
+| **Tail** | **3.22** | **3.52** | **6.78** | **7.14** | **4.62** | **4.60** |
+| First look | 1.12 | 1.41 | 2.82 | 3.26 | 1.46 | 0.82 |
+| An acknowledgement: slowest 1% | 1.00 | 0.94 | 1.18 | 0.89 | 0.93 | 0.93 |
+| Added: half of them; the last | 0.69; 3.04 | 0.64; 3.28 | 2.42; 7.35 | 3.61; 5.78 | 0.72; 0.97 | 0.39; 0.62 |
+| Stored: half of them; the last | 1.80; 3.16 | 1.67; 3.33 | 3.99; 6.59 | 5.18; 6.95 | 2.60; 4.41 | 4.31; 4.53 |
+| GB fetched; returned | 16.5; 5.9 | Not told from its re-run | 27.6; 5.2 | 17.0; 4.0 | 6.6; 6.9 | 16.4; 3.6 |
+| Backups | 12 | 6 | 15 | 0 | 0 | 50 |
+
+The re-run took 9.3 s. Golden angles wait for the link alone, 1,500 angles for their closing, and flats last for their sums. In the ordinary scans the last to end were backups.

@@ -35,14 +35,14 @@ _PANELS: dict[str, list[Any]] = {
     "Starting and sending": [scans.demo, nodes.up, scans.simulate, scans.submit, watch.watch, scans.reconstruct],
     "Scans and their results": [manage.scans, manage.status, manage.report, manage.preview, export.export, access.link],
     "Changing scans": [reruns.rerun, reruns.sweep, manage.cancel, manage.delete, accounts.keep, upkeep.archive],
-    "Upgrading": [upgrades.versions, upgrades.finalize],
-    "Looking after a cluster": [upkeep.health, upkeep.nodes, upkeep.drain, upkeep.retire],
-    "Adding and removing nodes": [members.join, members.leave],
-    "Its ledger": [ledgers.backup, ledgers.rebuild, ledgers.serve_without],
-    "Its data": [accounts.usage, accounts.expiring, upkeep.begin_archive, upkeep.confirm_deletions],
-    "Running one node": [nodes.coordinator, nodes.store, nodes.worker, nodes.ledger],
-    "A cluster on several machines": [nodes.check, nodes.ready, nodes.describe, access.certificates, access.roles],
-    "Groups' tokens": [access.token, access.tokens, access.revoke],
+    "For the operator: upgrading": [upgrades.versions, upgrades.finalize],
+    "For the operator: health": [upkeep.health, upkeep.nodes, upkeep.drain, upkeep.retire],
+    "For the operator: adding and removing nodes": [members.join, members.leave],
+    "For the operator: the ledger": [ledgers.backup, ledgers.rebuild, ledgers.serve_without],
+    "For the operator: the data": [accounts.usage, accounts.expiring, upkeep.begin_archive, upkeep.confirm_deletions],
+    "For the operator: running one node": [nodes.coordinator, nodes.store, nodes.worker, nodes.ledger],
+    "For the operator: setting up": [nodes.check, nodes.ready, nodes.describe, access.certificates, access.roles],
+    "For the operator: tokens": [access.token, access.tokens, access.revoke],
 }
 for panel, commands in _PANELS.items():
     for command in commands:

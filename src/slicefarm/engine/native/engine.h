@@ -141,8 +141,10 @@ typedef struct {
     Reading *readings;
     float *lines;
     float *spectra, *padded;  /* Scratch: the frame's rows and then those that come out, and a line for each lane. */
-    float *re, *im, *counted; /* Scratch: a value for each row, with room for the widest sum on both sides. */
+    float *series, *counted;  /* Scratch: four series for each of a few frequencies, and one more. */
+    size_t across;            /* A series has a value for each row, and room for the widest sum on both sides. */
 } Retrieval;
+enum { SERIES_AHEAD = 4 };
 
 static inline int smaller(int a, int b) { return a < b ? a : b; }
 static inline int larger(int a, int b) { return a > b ? a : b; }

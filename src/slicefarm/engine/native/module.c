@@ -168,13 +168,13 @@ static bool weights_fit(const Py_buffer *counts, const Py_buffer *weights, int s
 static bool retrieve_all(const Kernels *kernels, Retrieval task) {
     const size_t rows = round_up(task.frames.rows, MAX_LANES), side = round_up(task.counts[0], MAX_LANES) + MAX_LANES;
     const size_t spectra = 2 * (rows + round_up(task.rows, MAX_LANES)) * (task.fft.size + 1);
-    const size_t padded = MAX_LANES * padded_floats(&task), across = rows + 2 * side;
-    task.spectra = new_workspace((spectra + padded + 3 * across + round_up(task.fft.size, MAX_LANES)) * 4);
+    const size_t padded = MAX_LANES * padded_floats(&task), across = rows + 2 * side, series = 4 * SERIES_AHEAD + 1;
+    task.spectra = new_workspace((spectra + padded + series * across + round_up(task.fft.size, MAX_LANES)) * 4);
     if (!task.spectra) return false;
     task.padded = task.spectra + spectra;
-    task.re = (float *)memset(task.padded + padded, 0, 3 * across * sizeof(float)) + side;
-    task.im = task.re + across, task.counted = task.im + across;
-    list_places(&task.fft, (int *)(task.padded + padded + 3 * across));
+    task.counted = (float *)memset(task.padded + padded, 0, series * across * sizeof(float)) + side;
+    task.series = task.counted + across, task.across = across;
+    list_places(&task.fft, (int *)(task.padded + padded + series * across));
     for (int angle = 0; angle < task.frames.angles; angle++) kernels->retrieve(&task, angle);
     free_workspace(task.spectra);
     return true;

@@ -70,18 +70,19 @@ TARGET static void transform_rows(const Retrieval *task, int angle, int first_ro
     transform(&task->fft, points);
 }
 
-/* The weighted sum around each of a vector's rows, from the farthest inwards. */
-INLINE Floats around(const float *middle, const float *weights, int count) {
-    Floats sum = {0};
+/* The weighted sums around each of a vector's rows, from the farthest inwards, for `series` that are `stride` apart. */
+INLINE void around(const float *middle, size_t stride, const int series, const float *weights, int count, Floats *sums) {
+    UNROLLED for (int n = 0; n < series; n++) sums[n] = (Floats){0};
     for (int distance = count - 1; distance > 0; distance--)
-        sum += (load(middle - distance) + load(middle + distance)) * weights[distance];
-    return sum + load(middle) * weights[0];
+        UNROLLED for (int n = 0; n < series; n++)
+            sums[n] += (load(middle + n * stride - distance) + load(middle + n * stride + distance)) * weights[distance];
+    UNROLLED for (int n = 0; n < series; n++) sums[n] += load(middle + n * stride) * weights[0];
 }
 
 /* Repeats the band's first and last value, as far as these sums reach. */
 INLINE void repeat_edges(const Retrieval *task, float *values, int count) {
-    for (int row = task->first_row - count; row < 0; row++) values[row] = values[0];
-    for (int row = task->frames.rows; row < task->first_row + task->rows + count + LANES; row++)
+    for (int row = task->first_row - count + 1; row < 0; row++) values[row] = values[0];
+    for (int row = task->frames.rows; row < task->first_row + task->rows + count - 1; row++)
         values[row] = values[task->frames.rows - 1];
 }
 
@@ -92,22 +93,36 @@ INLINE float whole_weight(const float *weights, int count) {
     return sum + weights[0];
 }
 
-/* Filters one frequency across the rows. It is written to its mirror's place, so that a forward FFT leads back.
- * If some rows do not count, the others are scaled to make up for them: by exactly 1 where none is within reach. */
-INLINE void filter_frequency(const Retrieval *task, int k, const float *weights, int count, bool all_count) {
-    const int size = task->fft.size, first = clamped(task->first_row - count, task->frames.rows) / LANES * LANES;
-    for (int row = first; row < smaller(task->first_row + task->rows + count, task->frames.rows); row += LANES) {
-        const Point *point = group_of(task, row) + task->fft.place[k];
-        store(task->re + row, point->re), store(task->im + row, point->im);
+/* The real and imaginary parts of frequency k and of its mirror, each across the rows. */
+INLINE float *series_of(const Retrieval *task, int k) { return task->series + k % SERIES_AHEAD * 4 * task->across; }
+
+/* It runs ahead of the sums, whose loads would otherwise wait for these stores. */
+INLINE void gather_frequency(const Retrieval *task, int k) {
+    const int count = task->counts[k], first = clamped(task->first_row - count, task->frames.rows) / LANES * LANES;
+    const int stop = smaller(task->first_row + task->rows + count, task->frames.rows);
+    const size_t across = task->across, own = task->fft.place[k], mirror = task->fft.place[k ? task->fft.size - k : 0];
+    float *series = series_of(task, k);
+    for (int row = first; row < stop; row += LANES) {
+        const Point *points = group_of(task, row);
+        store(series + row, points[own].re), store(series + across + row, points[own].im);
+        store(series + 2 * across + row, points[mirror].re), store(series + 3 * across + row, points[mirror].im);
     }
-    repeat_edges(task, task->re, count), repeat_edges(task, task->im, count);
+    for (int n = 0; n < 4; n++) repeat_edges(task, series + n * across, count);
+}
+
+/* Filters a frequency and its mirror across the rows. They change places, so that a forward FFT leads back.
+ * If some rows do not count, the others are scaled to make up for them: by exactly 1 where none is within reach. */
+INLINE void filter_frequency(const Retrieval *task, int k, const float *weights, bool all_count) {
+    const int count = task->counts[k];
     for (int own = 0, row = task->first_row; own < task->rows; own += LANES, row += LANES) {
-        Point sum = {around(task->re + row, weights, count), around(task->im + row, weights, count)};
+        Floats sums[4], counted;
+        around(series_of(task, k) + row, task->across, 4, weights, count, sums);
         if (!all_count) {
-            const Floats scale = whole_weight(weights, count) / around(task->counted + row, weights, count);
-            sum.re *= scale, sum.im *= scale;
+            around(task->counted + row, 0, 1, weights, count, &counted);
+            UNROLLED for (int n = 0; n < 4; n++) sums[n] *= whole_weight(weights, count) / counted;
         }
-        group_of(task, (int)round_up(task->frames.rows, LANES) + own)[k ? size - k : 0] = sum;
+        Point *points = group_of(task, (int)round_up(task->frames.rows, LANES) + own);
+        put(points + (k ? task->fft.size - k : 0), (Point){sums[0], sums[1]}), put(points + k, (Point){sums[2], sums[3]});
     }
 }
 
@@ -144,9 +159,9 @@ TARGET static void retrieve(const Retrieval *task, int angle) {
     for (int row = 0; row < task->frames.rows; row++) all_count &= task->counted[row] != 0;
     repeat_edges(task, task->counted, task->counts[0]);
     const float *weights = task->weights;
-    for (int k = 0; 2 * k <= task->fft.size; weights += task->counts[k++]) {
-        filter_frequency(task, k, weights, task->counts[k], all_count);
-        if (k && 2 * k < task->fft.size) filter_frequency(task, task->fft.size - k, weights, task->counts[k], all_count);
+    for (int k = 0, gathered = 0; 2 * k <= task->fft.size; weights += task->counts[k++]) {
+        while (gathered < k + SERIES_AHEAD && 2 * gathered <= task->fft.size) gather_frequency(task, gathered++);
+        filter_frequency(task, k, weights, all_count);
     }
     for (int own = 0; own < task->rows; own += LANES) restore_rows(task, angle, own);
 }

@@ -52,6 +52,35 @@ One run, with rounding by the noise, took **10.9 s** in place of 21.9, and fetch
 Keepers then got their rows task by task, so every round of scheduling shared out the rest again. Under the profiler that took the leader 0.17 s a round.
 They now get all of theirs at once, and the later rounds take 0.01 s. That was not run at full size.
 
+### The second run
+
+It took **9.3 s**, and fetched nothing. The workers began after 0.7 s, so the leader's wait had gone. The link was never full: 3.9 GB came back, since a known centre gives smaller slices.
+**The cores were the limit, and unevenly.** A worker had the 8 to 48 rows of the live scan, and took 0.25 CPU seconds for each. The first ended after 3.6 s, the median one after 6.2 and the last after 8.7.
+
+Nobody shed a row, for two reasons. A keeper need not end before the slices could have returned, and those were taken at their size for 1e-4, or 12 s. And a speed that was wrong at the start stayed in the plan, since all rows were leased at once.
+
+These are the leader's real decisions for 64 modelled workers, with 16 to 48 kept rows each, speeds that differ by a fifth, and true speeds that are off those by a further 15%. They are three seeds, and the median worker takes about 4.8 s.
+
+| | Until the last slice, s | Rows that were fetched |
+|---|---|---|
+| Before | 9.8, 8.9, 9.2 | 32 to 48 |
+| Slices at their usual size under rounding by the noise | 7.7, 7.5, 8.5 | About 105 |
+| **And task by task again** | **6.2, 6.0, 6.0** | About 190 |
+
+The rounds took the leader 0.01 s each in all three, so leasing all at once had bought nothing that lasts. At 1e-4 the link is the limit, at 8.7 s, and none of this matters.
+
+**5 s is not expected at full size.** On one core, 1, 2, 4, 8 and 16 rows take 0.27, 0.43, 0.73, 1.1 and 1.9 s to add, and 0.05 s each to close. Small bundles fill the link early, but cost more, and the link takes 3.9 s for all.
+
+| Bundles of a core, derived | On quick cores, s | On cores that take 1.4 times as long |
+|---|---|---|
+| 4, 8 and 4, as now | 5.2 | 5.9 |
+| Four of 4 | 4.9 | 6.3 |
+| Two of 8 | 5.2 | 6.1 |
+| One of 16 | 6.0 | 6.9 |
+| One of 16, whose sectors set out at once | 5.8, since they are larger | 5.9 |
+
+So the order stays, and only a cheaper small bundle would help. A short cut for a band that one shelf holds took its look-up from 18 µs to 13, or 0.06 s a worker, and was left out.
+
 ## A wrong guess
 
-We expected the cache to be invisible to the tests. But those that damage or hide stored frames, and then re-run the scan, could then pass without reading them, and one failed. They now run with no cache.
+We expected the cache to be invisible to the tests. But those that damage or hide stored frames, and then re-run the scan, could then pass without reading them, and one failed. They now run with no cache, and three of the fault runs are made both ways.

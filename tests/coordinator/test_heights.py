@@ -56,3 +56,19 @@ def test_admission_counts_the_margins():
     cluster(memory_gb=1, link_mb_s=1000).accept("g/plain", kestrel(deadline_s=35))
     with pytest.raises(Problem, match="link"):
         cluster(memory_gb=1, link_mb_s=1000).accept("g/a", kestrel(deadline_s=35, **PHASE))
+
+
+@pytest.mark.parametrize("added", [1000, 1500])
+def test_a_lost_workers_rows_go_to_idle_ones_and_not_to_the_quicker_team(added):
+    stage = cluster(link_mb_s=1000)
+    for number, fields in enumerate(stage.workers.values()):
+        fields["speed"] = Speed(9e7 - 5e5 * number)
+    stage.wait(0.1)
+    scan = stage.accept("g/a", kestrel(**PHASE | {"paganin": 55}))
+    team = {name: stage.rows(name) for name in stage.workers if stage.rows(name)}
+    stage.save(scan, list(scan.unsaved)[:1501])
+    stage.progress = dict.fromkeys(team, added)
+    del stage.workers[lost := next(iter(team))], team[lost]
+    stage.wait(10)
+    assert {row for rows in tasks(stage) for row in rows} == set(range(2048))
+    assert {name: stage.rows(name) for name in team} == team

@@ -1,5 +1,7 @@
 """A re-run's rows go to the workers that have kept their frames."""
 
+from collections import Counter
+
 import pytest
 
 from slicefarm.model.recipe import Sweep
@@ -82,3 +84,27 @@ def test_admission_plans_as_if_nothing_were_kept():
         return stage.farm.statuses.of(stage.rerun("g/b", source, filter="hann")).time_left_s
 
     assert forecast_s(64) == pytest.approx(forecast_s(0)) and forecast_s(0) > 15
+
+
+def test_where_the_cores_are_the_limit_all_end_together_whatever_they_keep_and_however_slow_they_turn_out():
+    stage, source = after_a_scan(flats=10)
+    for number, fields in enumerate(stage.workers.values()):
+        start = number // 2 * 64
+        rows = (start, start + 48) if number % 2 else (start + 48, start + 64)
+        fields |= {"speed": Speed(7e7), "kept": {source.id: [rows]}}
+    stage.wait(0.2)
+    again, done, ticks = stage.rerun("g/b", source, filter="hann"), Counter(), 0
+    stage.settle()
+    while again.unpublished:
+        stage.stores_report()
+        for number, name in enumerate(stage.workers):
+            pace = 0.5 if number % 16 == 1 else 1  # In rows a tick.
+            stage.workers[name]["speed"] = Speed(7e7 * pace)
+            for task in [task for task in stage.tasks(name) if done[task] < len(task.rows)][:1]:
+                done[task] += pace
+                for row in task.rows if done[task] == len(task.rows) else ():
+                    stage.result(name, again, row)
+            stage.report(name, [(task, int(3000 * done[task] / len(task.rows))) for task in stage.tasks(name)])
+        stage.tick(0.1)
+        ticks += 1
+    assert ticks <= 48  # The mean is 33, and the slowest would take 96 over its own.

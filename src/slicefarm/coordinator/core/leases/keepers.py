@@ -15,6 +15,7 @@ from slicefarm.coordinator.core.fleet import LATENCY_S
 from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.messages.workers import WorkerReport
+from slicefarm.model.noise import USUAL_PACKING, follows_noise
 from slicefarm.model.scan import FRAME_PACKING
 from slicefarm.model.sectors import BUNDLE
 from slicefarm.model.selection import runs_of
@@ -68,7 +69,8 @@ def rows_for_keepers(
         return read * settings.row_bytes * settings.frames * FRAME_PACKING / link_bytes_per_s
 
     even_s = (len(waiting) + sum(busy_s[x] / row_s[x] for x in busy_s)) / sum(1 / each for each in row_s.values())
-    returning_s = len(scan.unpublished) * settings.packed_slice_bytes / link_bytes_per_s
+    slice_bytes = settings.packed_slice_bytes * (USUAL_PACKING if follows_noise(settings) else 1)
+    returning_s = len(scan.unpublished) * slice_bytes / link_bytes_per_s
     early_s = max(LATENCY_S, even_s, _BEFORE_THE_LINK * returning_s)
     late_s = max(early_s, fetching_s(len(waiting)))
     while late_s > _PRECISION * early_s:

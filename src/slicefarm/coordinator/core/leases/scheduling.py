@@ -45,8 +45,6 @@ _TASK_S = 0.5
 """Saved frames are cut into tasks of about this long, so that a worker returns one while the next runs."""
 _LONGEST_TASK = 0.1
 """Of the deadline. Thin bands cost the stores more, but a task cannot be shared out again if the plan changes."""
-_KEEPERS_LEAD_S = 3.0
-"""A keeper gets its rows so much earlier than others would. While any wait, each round must share them out again."""
 _CLEARLY_SLOWER = 2
 _NEARLY_AS_TALL = 0.75
 _UNITS_A_SHARE, _LEAST_ROUNDS = 8, 2
@@ -140,6 +138,7 @@ class _Deal:
         self._own_rows = defaultdict[Load, int](int)
         """These three are each worker's part of this scan."""
         self._yielding, self._sharers = set[Scan](), 1
+        self._has_tall_shares = bool(scan.settings.margin_rows and scan.unsaved)
         for load, lease in leases:
             is_kept = keeps(scan, load.worker.report, lease.rows)
             self._count(load, len(scan.unpublished.intersection(lease.rows)), lease.projections, is_kept)
@@ -190,14 +189,12 @@ class _Deal:
     def _give_to_keepers(
         self, rows: WaitingRows, ahead_s: dict[Load, float], fixed_rows: int | None
     ) -> Iterator[Grant]:
-        """The rows that a keeper cannot begin yet are left for it."""
+        """The rows that a keeper cannot begin yet are left for it, until a later round finds it slower than others."""
         scan, busy_s = self._scan, {load: time_s + self._own_s[load] for load, time_s in ahead_s.items()}
         least_bytes = task_bytes(scan, 1)
         for load, run in rows_for_keepers(scan, rows, busy_s, self._link):
             own, most = rows.split_off(run), self._task_sizes(len(run), Costs.of(scan, load.worker.report))[2]
-            while (
-                own and self._free_s(load, ahead_s[load]) > -_KEEPERS_LEAD_S and self._room_bytes(load) >= least_bytes
-            ):
+            while own and self._free_s(load, ahead_s[load]) > 0 and self._room_bytes(load) >= least_bytes:
                 some = own.take(min(fixed_rows or most, fitting_rows(scan, self._room_bytes(load))))
                 self._count(load, len(some), is_kept=True)
                 yield self._grant(load, some, rows)
@@ -239,9 +236,10 @@ class _Deal:
     def _pick_team(self, waiting_rows: int, ahead_s: dict[Load, float]) -> tuple[list[Load], int]:
         """With each one's rows. Those that are working through the scan's frames stay, and the least busy join them.
 
-        A scan that needs much of the link also gets every worker that is not behind it.
+        A scan that needs much of the link also gets every worker that is not behind it. A live scan with margins
+        leaves most workers idle, and any rows that it lacks go to those.
         """
-        sound = ((load, lease) for load, lease in self._leases if not lease.late)
+        sound = ((load, lease) for load, lease in self._leases if not (lease.late or self._has_tall_shares))
         behind = [(load, lease) for load, lease in sound if lease.is_behind(self._scan)]
         members, rows = {load for load, _ in behind}, waiting_rows + sum(len(lease.rows) for _, lease in behind)
         fills_link = rows * self._settings.packed_slice_bytes > self._link * _TASK_S
@@ -262,8 +260,9 @@ class _Deal:
         A live scan with margins has a small team with equal shares, whose slowest worker sets its tail.
         """
         times_s = {x: self._work.adding_s(x.worker.report.speed, rows, self._settings.angles) for x in loads}
-        is_picky = self._settings.margin_rows and self._scan.unsaved
-        usual_s = (1 if is_picky else _CLEARLY_SLOWER) * min(times_s.values())
+        for load in loads if self._has_tall_shares else ():
+            times_s[load] += self._own_s[load] + self._own_rows[load] * self._costs(load).finishing_s
+        usual_s = (1 if self._has_tall_shares else _CLEARLY_SLOWER) * min(times_s.values())
         return {load: max(0, time_s - usual_s) for load, time_s in times_s.items()}
 
     def _task_sizes(self, height: int, usual: Costs) -> tuple[int, int, int]:

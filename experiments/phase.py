@@ -12,7 +12,7 @@ from scipy import fft, ndimage
 
 from slicefarm import engine
 from slicefarm.engine.flat_field import FlatField
-from slicefarm.engine.paganin import Retrieval
+from slicefarm.engine.paganin import Filter, Retrieval
 from slicefarm.model.phase import decay_pixels
 from slicefarm.model.scan import ScanSettings
 
@@ -159,9 +159,7 @@ def costs() -> None:
             band = frames[:, : rows + 2 * settings.margin_rows][: 8 if rows == 2048 else None]
             ones, first = np.ones(band.shape[1:], "f4"), (band.shape[1] - rows) // 2
             field = FlatField(0 * ones, ones / BEAM, np.inf * ones[:, :1])
-            retrieval = Retrieval(
-                decay_pixels(settings), settings.margin_rows, field, slice(first, first + rows), threads
-            )
+            retrieval = Retrieval(Filter.of(settings), field, slice(first, first + rows), threads)
             each_ns = min(cpu_ns(lambda r=retrieval, b=band: r.filtered(b), band.size) for _ in range(3))
             print(f"{rows} rows of a band of {band.shape[1]}: {each_ns:.2f} ns for each pixel of the band")
         plain = engine.RunningSum(replace(soft_settings(2048, 256), paganin=0), 32, threads)

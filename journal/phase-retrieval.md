@@ -114,3 +114,42 @@ Half of the workers still idle, so closing takes twice as long as in an ordinary
 | Two edge lines stand for 16 rows, and pass through the stores | 1.25 | Each frame waits for another worker, tasks must keep to blocks of 16, and stripes and closing flats need the margins' own rows |
 | Stores shrink the far rows fourfold along the row | About 1.55 | It gains nothing over tall tasks, and stores would filter |
 | Far rows come from every fourth projection | About 1.55 | Their noise changes a slice by about 3% |
+
+## The third run at full size
+
+With those changes the tail was 6.8 s, and the link kept up: the median worker had its frames after 0.75 s. It had added them after 2.4 s, and stored its slices after 4.0.
+So **the work on the closing flats took as long as all the closing**. The rest was one worker that slowed to a quarter. Its rows were backed up by two of the busy 32, while 32 others idled.
+
+These are CPU seconds after the last frame for one core's 32 rows, with AVX-512 on a busy machine. Each line adds to those above it.
+
+| | Closing flats | Corrections | Pixels |
+|---|---|---|---|
+| Without the filter | 0.21 | 0.37 | 0.9 |
+| With it | 0.65 | 0.43 | 0.9 |
+| The stripes' survey is made at seven eighths of the scan, by the opening flats. Only their sizes are found again | 0.34 | 0.37 | 0.9 |
+| The watched projections are kept as they were filtered | 0.30 | 0.37 | 0.9 |
+| The top rows of an eighth of the scan, of which three wobbled | 1.24 | 1.69 | 1.0 |
+| The same, once a binned error may be as large a part of its bound as a plain one | 0.29 | 0.36 | 0.9 |
+
+On 36 made-up scans the earlier survey changed a slice by at most 0.13 of its noise, and 24 of them by at most 0.01.
+The last change needs rounding by the noise, whose bound for binned slices is wider. At 1e-4 those rows still wobble. They had set the tail of every scaled run.
+
+The filter now gathers each frequency a few steps ahead of its sums, and takes its mirror along. With the same bytes, a frame of 66 rows went from 650 µs to 505 with AVX-512, and from 570 to 505 with AVX2.
+Bands of 118 and 174 rows gained 2 to 14%, since they wait for memory.
+
+### Folding the kernel's tail
+
+The weights came down to zero at the margin's end, and all were scaled to make up for that. So the nearest rows stood in for the farthest. Now the tail is folded back onto the outer rows, which are most like them.
+These are the RMS error and the largest one, in percent.
+
+| L, and the margin | Down to zero | Folded | Least squares, for a sample with sharp edges |
+|---|---|---|---|
+| 3.3, 17 | 0.24, 0.30 | **0.07, 0.29** | 0.06, 0.24 |
+| 3.3, 15 | 0.41, 0.53 | 0.14, 0.54 | 0.11, 0.46 |
+| 3.3, 14 | 0.53, 0.68 | 0.20, 0.75 | 0.16, 0.64 |
+| 9.9, 55 | 0.30, 0.27 | **0.08, 0.24** | 0.07, 0.20 |
+| 9.9, 45 | 0.73, 0.66 | 0.22, 0.70 | 0.20, 0.59 |
+| 1.0, 8 | 0.17, 0.17 | 0.19, 0.18. So the least margin is now 9, for **0.15, 0.17** | 0.13, 0.13 |
+
+We meant to spend that on margins of 14 rows, with which the link might feed 43 workers. A core's 24 rows then take 1.3 s in place of 1.65. But the largest error nearly triples, up to 0.86% for L = 4.4,
+and the 43rd quickest worker is an eighth slower than the 32nd. So the margins stay.

@@ -31,6 +31,14 @@ def test_every_slice_is_within_a_percent_of_a_whole_frame_filter(side, pixel_siz
     assert most < 0.01
 
 
+def test_narrower_margins_than_the_earlier_engine_s_leave_a_smaller_error():
+    settings = phase.soft_settings(96, 40, pixel_size_um=6)
+    frames, earlier = phase.soft_frames(settings), for_engine("fourier-9", settings)
+    right = phase.slices_of_filtered(settings, phase.whole_frame(settings, frames["projections"] / frames["flats"]))
+    assert settings.margin_rows < earlier.margin_rows
+    assert phase.errors(slices_of(settings, frames), right)[0] < phase.errors(slices_of(earlier, frames), right)[0]
+
+
 def test_a_soft_sample_stands_out_of_the_noise_with_its_true_attenuation():
     settings = phase.soft_settings(96, 90, pixel_size_um=3)
     frames = phase.soft_frames(settings)
@@ -71,7 +79,7 @@ def digest(version):
     return xxhash.xxh3_64_hexdigest(slices_of(settings, {k: some.astype("u2") for k, some in frames.items()}).tobytes())
 
 
-@pytest.mark.parametrize(("version", "pinned"), [("fourier-9", "5dbead93d5c994ae"), ("fourier-10", "44b8334c52dcb2fe")])
+@pytest.mark.parametrize(("version", "pinned"), [("fourier-9", "5dbead93d5c994ae"), ("fourier-10", "a3b1063bd90ca62f")])
 def test_the_bytes_are_pinned_whatever_features_numpy_and_libm_use(version, pinned):
     """If they have to change, so must the engine's version."""
     assert (

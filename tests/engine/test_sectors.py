@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 from scipy.ndimage import gaussian_filter
 
+from benchmarks import sectors
 from benchmarks.phantoms import SAMPLES, Phantom
 from benchmarks.sectors import ORDINARY, PHASE, photon_noise, rms, summed
 from slicefarm.engine import RunningSum, Threads, instruction_sets, reconstruct, reconstruct_sweep
@@ -317,6 +318,24 @@ def test_phase_retrieval_has_the_same_bytes_in_any_task_although_only_some_rows_
     assert [each.chunks for each in closed] == [
         summed(SectorSum, settings, frames, row).close(0).chunks for row in (1, 15)
     ]
+
+
+def test_a_wobble_that_the_default_bound_has_room_for_is_left():
+    phantom = Phantom("wide rock", 2, drift=0.003)
+    settings, frames = phantom.settings(**ORDINARY, **PHASE, center_guess=255.5), phantom.frames()
+    assert summed(SectorSum, replace(settings, tolerance=1e-4), frames)._corrections._wobbles.all()
+    assert not summed(SectorSum, settings, frames)._corrections._wobbles.any()
+    assert (sectors.late_error(phantom, settings, frames) < [1 / 20, 1 / 10]).all()
+
+
+def test_with_phase_retrieval_what_moves_is_known_before_the_closing_flats(monkeypatch):
+    phantom = Phantom("rock", 2)
+    settings, frames = phantom.settings(**ORDINARY, **PHASE), phantom.frames()
+    sums = summed(SectorSum, settings, frames | {"flats": frames["flats"][:5]})
+    whole = summed(SectorSum, settings, frames).close(0)
+    monkeypatch.delattr("slicefarm.engine.rings.moves")
+    sums.add("flats", frames["flats"][5:])
+    assert sums.close(0).chunks == whole.chunks
 
 
 def test_a_dead_row_needs_no_exact_pass():

@@ -9,6 +9,7 @@ import functools
 import itertools
 import math
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 
@@ -18,21 +19,35 @@ from slicefarm.engine.flat_field import SHADED, FlatField, readable
 from slicefarm.engine.fourier import fft_size, twiddles
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import READING
-from slicefarm.model.phase import LEAST_REACH
+from slicefarm.model.engines import AsIn10
+from slicefarm.model.phase import LEAST_REACH, decay_pixels
+from slicefarm.model.scan import ScanSettings
 
 _WHOLE_DECAYS = 9
 """Where no rows have to be fetched for it, the kernel is followed this far."""
 _LEAST_PADDING = 32
 
 
+class Filter(NamedTuple):
+    decay: float
+    """In the lines' pixels. It is 0 without phase retrieval."""
+    margin: int
+    folds: bool = True
+    """Whether the kernel's tail goes to the outer rows of the margin. Up to `fourier-9` it was dropped."""
+
+    @classmethod
+    def of(cls, settings: ScanSettings) -> "Filter":
+        return cls(decay_pixels(settings) / settings.bin, settings.phase_rows, not isinstance(settings, AsIn10))
+
+
 class Retrieval:
     """Filters the rows `own` of a band that has their margins, except beyond the detector's edges."""
 
-    def __init__(self, decay: float, margin: int, field: FlatField, own: slice, threads: Threads) -> None:
-        self._tables = _tables(field.gain.shape[1], decay, margin)
+    def __init__(self, kernel: Filter, field: FlatField, own: slice, threads: Threads) -> None:
+        self._tables = _tables(field.gain.shape[1], *kernel)
         self.raw_field, self._threads = field, threads
         self.ceiling = field.ceiling[own]
-        self._stretches = list(_stretches(field.beams(), own, margin))
+        self._stretches = list(_stretches(field.beams(), own, kernel.margin))
         self.field = FlatField.of_gain(field.gain[own] * 0 + 1)  # Bad pixels stay so.
         """For the frames that `filtered` gives."""
 
@@ -86,28 +101,30 @@ def _stretches(beams: np.ndarray, own: slice, margin: int) -> Iterator[tuple[ran
 
 
 @functools.lru_cache(8)
-def _tables(columns: int, decay: float, margin: int) -> tuple[bytes, bytes, bytes]:
+def _tables(columns: int, decay: float, margin: int, folds: bool) -> tuple[bytes, bytes, bytes]:
     """The FFT's twiddles, how many weights each frequency has, and those weights by distance in rows."""
     size = fft_size((columns + 1) // 2 + 2 * (math.ceil(_WHOLE_DECAYS * decay) + _LEAST_PADDING))
     along = np.arange(size // 2 + 1) * (2 * math.pi * decay / size)
     damping = 1 + along * along
     reaches = np.minimum(margin, np.ceil(_WHOLE_DECAYS * decay / np.sqrt(damping)).astype(int) + LEAST_REACH)
     # A higher frequency never reaches further, so this keeps their order.
-    weights = [_weights(damping[reaches == reach], decay, reach) for reach in np.unique(reaches)[::-1].tolist()]
+    weights = [_weights(damping[reaches == reach], decay, reach, folds) for reach in np.unique(reaches)[::-1].tolist()]
     flat = np.concatenate([some.ravel() / size for some in weights])
     return twiddles(size).astype("f4").tobytes(), (reaches + 1).astype("i4").tobytes(), flat.astype("f4").tobytes()
 
 
-def _weights(damping: np.ndarray, decay: float, reach: int) -> np.ndarray:
+def _weights(damping: np.ndarray, decay: float, reach: int, folds: bool) -> np.ndarray:
     """(frequency, distance): the inverse transform of 1 / (damping + (decay k)^2).
 
-    With these samples of k, it comes down to zero just beyond its reach. A cut would pass on the fringes that it meets.
+    A cut at its reach would pass on the fringes that it meets. With even samples of k, the tail beyond is folded back
+    onto the nearest rows, which are most like those that are missing. With odd ones, it comes down to zero.
     """
-    count = reach + 1
-    cosines, distances = cos_sin(np.arange(4 * count) * (90 / count))[0], np.arange(count)
-    weights = np.zeros((len(damping), count))
-    for odd in range(1, 2 * count, 2):  # One by one, because numpy chooses its own order for a sum.
-        across = decay * odd * math.pi / (2 * count)
-        weights += cosines[odd * distances % (4 * count)] / (damping[:, None] + across * across)
+    period, distances = 2 * reach + 2 - folds, np.arange(reach + 1)
+    cosines = cos_sin(np.arange(2 * period) * (180 / period))[0]
+    weights = np.zeros((len(damping), reach + 1))
+    for sample in range(not folds, period, 2):  # One by one, because numpy chooses its own order for a sum.
+        across = decay * sample * math.pi / period
+        share = 1 if sample else 0.5  # The others stand for their negatives too.
+        weights += share * cosines[sample * distances % (2 * period)] / (damping[:, None] + across * across)
     totals = np.array([2 * math.fsum(row) - row[0] for row in weights.tolist()])
     return np.asarray(weights / (totals * damping)[:, None])

@@ -40,9 +40,6 @@ DEAD, LEAST_SWING = 0.2, 0.03
 
 
 class _Survey(NamedTuple):
-    reach: int
-    found: tuple[np.ndarray, np.ndarray]
-    means: np.ndarray
     moving: np.ndarray
     usual: np.ndarray
 
@@ -50,7 +47,9 @@ class _Survey(NamedTuple):
 class Stripes:
     def __init__(self, settings: ScanSettings, rows: int) -> None:
         self._seen, self._needed = 0, settings.angles - settings.angles // (PARTS + 1)
+        self._found: tuple[np.ndarray, np.ndarray] | None = None
         self._survey: _Survey | None = None
+        self._reach = min(max(settings.columns // 100, LEAST_REACH), MOST_REACH)
         self._strength = settings.ring_strength or 1
         self._splits = SPLITS if self._needed >= PARTS * SPLITS else 1
         self._totals = np.zeros((min(PARTS * self._splits, self._needed), rows, settings.columns))
@@ -94,7 +93,11 @@ class Stripes:
             np.add.at(self._counts[..., 0], self._part_of, self._good.astype(int))
 
     def correct(self, steady: np.ndarray, change: BeamChange) -> None:
-        """As if the watched transmissions had been multiplied by `steady`, and had followed this change."""
+        """As if the watched transmissions had been multiplied by `steady`, and had followed this change.
+
+        What an earlier survey has found to move still holds, since flats do not move the sample.
+        """
+        self._found = None
         shares = np.zeros(self._counts.shape[:2])
         np.add.at(shares, self._part_of, self._good[: self._needed] * change.shares[: self._needed, None])
         lines = BeamChange.of(steady, change.shares).logarithms.astype(float), change.logarithms.astype(float)
@@ -102,37 +105,37 @@ class Stripes:
             totals += counts * lines[0]
             totals += share[:, None] * lines[1]
 
-    def survey(self, threads: Threads) -> _Survey:
+    def survey(self, threads: Threads) -> tuple[tuple[np.ndarray, np.ndarray], _Survey]:
         """Most of the work, which needs no centre. It is done once."""
-        self._survey = self._survey or self._surveyed(threads)
-        return self._survey
+        self._found = self._found or self._search(threads)
+        self._survey = self._survey or self._surveyed(self._found[0], threads)
+        return self._found, self._survey
 
-    def _surveyed(self, threads: Threads) -> _Survey:
+    def _search(self, threads: Threads) -> tuple[np.ndarray, np.ndarray]:
         totals, counts = (
             functools.reduce(np.add, (some[k :: self._splits] for k in range(self._splits))) for some in self._sums
         )
-        reach = min(max(self._totals.shape[-1] // 100, LEAST_REACH), MOST_REACH)
-        found = _lasting(
-            np.stack(threads.map(lambda part: _standing_out(part, reach), list(_means(totals, counts))), -1)
-        )
+        by_part = threads.map(lambda part: _standing_out(part, self._reach), list(_means(totals, counts)))
+        return _lasting(np.stack(by_part, -1))
+
+    def _surveyed(self, stripes: np.ndarray, threads: Threads) -> _Survey:
         means = _means(*self._sums).swapaxes(0, 1)
         step = max(1, min(_MOVING_PIXELS // means.shape[2], math.ceil(len(means) / threads.count)))
         pieces = [slice(row, row + step) for row in range(0, len(means), step)]
-        moving = np.concatenate(threads.map(lambda rows: moves(means[rows], found[0][rows]), pieces), axis=1)
-        usual = middle(means.swapaxes(1, 2)).swapaxes(1, 2)
-        return _Survey(reach, found, means, moving, usual)
+        moving = np.concatenate(threads.map(lambda rows: moves(means[rows], stripes[rows]), pieces), axis=1)
+        return _Survey(moving, middle(means.swapaxes(1, 2)).swapaxes(1, 2))
 
     def factors(self, centers: np.ndarray, threads: Threads) -> np.ndarray:
         """What to multiply the transmission by, as (part, sum, column), for centres that are (centre, row).
 
         One part stands for all."""
-        reach, found, means, moving, usual = self.survey(threads)
+        found, (moving, usual) = self.survey(threads)
         mirrored = (is_mirrored(usual[:, 0], some) for some in centers)
         real = (_is_real(found[0], some) | _turns(own, *moving) for some, own in zip(centers, mirrored, strict=True))
         steady = np.stack([np.where(some, 0, found[0] * found[1]) for some in real])
         if self._splits == 1 or self._strength == 1:
             return exp(-steady).reshape(1, -1, steady.shape[-1])
-        reach = round(reach * self._strength)
+        reach, means = round(self._reach * self._strength), _means(*self._sums).swapaxes(0, 1)
         sums = [(center, row) for center in range(len(centers)) for row in range(len(means))]
         each = threads.map(lambda at: steady[at] + _unsteady(means[at[1]] - steady[at], reach, centers[at]), sums)
         return exp(-np.stack(each, axis=1))

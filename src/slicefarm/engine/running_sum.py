@@ -148,7 +148,7 @@ class RunningSum(Summing):
         self._finish_off_middle(field)
         if self._noise:
             weights = [math.fsum(plan.weights * plan.weights) for plan in self._plans]
-            levels = self._noise.levels(good := self._screen.good, 1, self._decay) * weights
+            levels = self._noise.levels(good := self._screen.good, 1, self._filter.decay) * weights
             both = levels[1] * limits_rounding(self._settings), self._noise.to_follow(levels, good)
             self._noise_rms = np.sqrt(both) * self._resampler.scale
 

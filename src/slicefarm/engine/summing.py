@@ -14,7 +14,7 @@ from slicefarm.engine.flat_field import FlatField, flat_field, no_references
 from slicefarm.engine.full_turn import View, is_one_sided
 from slicefarm.engine.hindsight import Hindsight
 from slicefarm.engine.lines import NONE, Lines
-from slicefarm.engine.paganin import Retrieval
+from slicefarm.engine.paganin import Filter, Retrieval
 from slicefarm.engine.plan import Plan
 from slicefarm.engine.resampling import Resampler
 from slicefarm.engine.rings import Stripes
@@ -23,8 +23,8 @@ from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import GOOD, listed
 from slicefarm.engine.zingers import Zingers
 from slicefarm.model import sectors
+from slicefarm.model.engines import AsIn10
 from slicefarm.model.errors import invalid
-from slicefarm.model.phase import decay_pixels
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 
@@ -69,8 +69,8 @@ class Summing(abc.ABC):
         if not (rows >= 1 and 0 <= first <= settings.slices - rows):
             raise invalid(f"A sum of this scan holds 1 to {settings.slices} rows, not {rows} from row {first} on.")
         self.band, self._raw = settings.with_margins(range(first, first + rows)), settings
-        self._decay = decay_pixels(settings) / settings.bin
-        self._margin = margin = settings.phase_rows
+        self._filter = Filter.of(settings)
+        margin = settings.phase_rows
         lines = range(max(0, first - margin), min(settings.slices, first + rows + margin))
         self._own = slice(first - lines.start, first - lines.start + rows)
         """Among the lines, which also have the margins that phase retrieval needs."""
@@ -267,8 +267,8 @@ class Summing(abc.ABC):
                 self._judging, field = field, self._deciding
         self._zingers = Zingers(self._deciding) if self._settings.remove_zingers else None
         self._hindsight = Hindsight(field, self._own, self._settings, self._count) if defers else None
-        if self._decay:
-            self._retrieval = Retrieval(self._decay, self._margin, field, self._own, self._threads)
+        if self._filter.decay:
+            self._retrieval = Retrieval(self._filter, field, self._own, self._threads)
             field = self._retrieval.field
         self._screen = Screen(self._settings, self._arrange(self._views(field.lit(), self._centers), flats))
         self._exposures = self._exposures if defers else {}
@@ -280,7 +280,7 @@ class Summing(abc.ABC):
         if hindsight := self._hindsight:
             self._true_field, self._band_change, self._verdicts, self._saturated, _ = self._calibration(0)
             self._steady, self._hindsight = steady_factors(self._true_field, self._deciding), None
-            self._hopeless |= hindsight.has_other_pixels(self._true_field, self._margin)
+            self._hopeless |= hindsight.has_other_pixels(self._true_field, self._filter.margin)
             if not self._settings.keep_bad_frames and self._summed >= FEWEST_ANGLES:
                 self._hopeless |= hindsight.has_other_verdicts(self._steady, self._screen.verdicts)
         if self._watched and self._band_change:
@@ -350,6 +350,8 @@ class Summing(abc.ABC):
             self._stripes.watch(frames, self._deciding, screen.good[:, : self._rows], change)
         if (stripes := self._stripes) and not stripes.wanted:
             self._stripes = None
+            if self._retrieval and not isinstance(self._raw, AsIn10):  # With margins it is too much for the tail.
+                stripes.survey(self._threads)
             if self._hindsight or self._judging:
                 self._watched = stripes
             else:

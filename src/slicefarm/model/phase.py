@@ -8,9 +8,9 @@ from slicefarm.model.processing import Processing, require_within
 _KEV_TIMES_METRES = 1.239841984e-9
 """A photon's energy times its wavelength."""
 _MOST_DECAY_PIXELS = 500
-_MARGIN_DECAYS, _NARROW_DECAYS, _LEAST_MARGIN = 5.5, 5.0, 8
-"""The kernel falls by a factor of e in each decay length. Ending it here changes a slice by 0.3%. A narrow filter can
-end sooner for the same, since it has weaker fringes to take out."""
+_MARGIN_DECAYS, _NARROW_DECAYS, _LEAST_MARGIN = 5.5, 5.0, 9
+"""The kernel falls by a factor of e in each decay length. Ending it here changes no pixel by over 0.4% of the
+largest. A narrow filter can end sooner for the same, since it has weaker fringes to take out."""
 LEAST_REACH = 6
 """However short the decay is, the kernel rings for a few pixels."""
 _USUAL_KEV, _WIDE_DECAY = (0.25, 1000), 100

@@ -19,6 +19,8 @@ _BIN_GAIN = 12
 """Binning by 16 lessens white errors by more than this."""
 _SLIGHT_SHARE = 1 / 50
 """Errors under this leave room for others."""
+_SLIGHT_SHARES_IF_FOLLOWED = np.array([[_SLIGHT_SHARE], [1 / 28]])
+"""Each is the same part of its bound."""
 _DECODER_SHARE = 0.005
 """Of late lines, from interpolating their spectra."""
 _RIPPLE, _EDGE_SAMPLES = 0.5, 32
@@ -52,8 +54,8 @@ def residual_changes(errors: np.ndarray, noise: np.ndarray) -> tuple[np.ndarray,
     return np.minimum(least[0], _BIN_GAIN * least[1]), np.sqrt(np.fmax(left, np.square(least[0])))
 
 
-def are_slight(errors: np.ndarray, noise: np.ndarray) -> np.ndarray:
-    return np.asarray((errors <= _SLIGHT_SHARE * noise).all(axis=0))
+def are_slight(errors: np.ndarray, noise: np.ndarray, is_followed: bool) -> np.ndarray:
+    return np.asarray((errors <= (_SLIGHT_SHARES_IF_FOLLOWED if is_followed else _SLIGHT_SHARE) * noise).all(axis=0))
 
 
 def are_faint(plan: Plan, spectra: np.ndarray, noise: np.ndarray, radius: float) -> np.ndarray:

@@ -43,39 +43,42 @@ class Corrections:
         self._settings, self._course, self._threads, self._wobble = settings, course, threads, wobble
         self._row_of = np.arange(sums) % rows
         self._pairs, self._paired = bounds.watched_pairs(course.plan), dict[int, np.ndarray]()
+        self._unfiltered: dict[int, np.ndarray] = {}
         self._wobbles = np.zeros(sums, bool)
         """Sums whose wobble is too large to leave."""
         self._errors = np.zeros((2, sums))
         """From what is left of it."""
         self._filled = np.zeros((rows, settings.columns), np.int32)
 
-    def watch(self, first: int, frames: np.ndarray) -> None:
+    def watch(self, first: int, frames: np.ndarray, filtered: np.ndarray) -> None:
+        """Without phase retrieval, those two are the same."""
         wanted = self._pairs[(self._pairs >= first) & (self._pairs < first + len(frames))].tolist()
-        self._paired |= {angle: frames[angle - first].copy() for angle in wanted}
+        self._paired |= {angle: filtered[angle - first].copy() for angle in wanted}
         if self._wobble:
+            self._unfiltered |= {angle: frames[angle - first].copy() for angle in wanted}
             self._wobble.watch(frames)
 
     def count_fills(self, frames: np.ndarray, field: FlatField) -> None:
         """For the projections that the exact pass rids of their stripes before it fills any pixel."""
         self._filled += field.filled(frames)
 
-    def survey(self, field: FlatField, retrieval: Retrieval | None, good: np.ndarray, noise: np.ndarray) -> None:
+    def survey(self, field: FlatField, good: np.ndarray, noise: np.ndarray) -> None:
         """Once all are watched. `field` is that of the own rows."""
         self._good, self._noise = good, noise
-        self._frames = frames = np.stack([self._paired[angle] for angle in self._pairs.tolist()])
+        self._filtered = np.stack([self._paired[angle] for angle in self._pairs.tolist()])
         self._paired.clear()
-        self._filtered = retrieval.filtered(frames)[0] if retrieval else frames
         self._lines = field.logarithms(self._filtered)
 
     @np.errstate(all="ignore")
     def under_retrieval(self, exact: Retrieval, assumed: Retrieval, steady: np.ndarray) -> np.ndarray:
         """Returns the steady factors, (sum, column), with the mean of what they miss. Finds the wobble if need be."""
         good, rows = self._good[self._pairs, :, None], self._row_of
-        missed = np.where(good, (exact.filtered(self._frames)[0] / self._filtered)[:, rows] / steady, np.float32(1))
+        frames, self._unfiltered = np.stack([self._unfiltered[angle] for angle in self._pairs.tolist()]), {}
+        missed = np.where(good, (exact.filtered(frames)[0] / self._filtered)[:, rows] / steady, np.float32(1))
         usual = 1 + sum(missed - 1) / len(missed)
         missed, steady = missed / usual, steady * usual
         self._errors = self._of_missed(missed)
-        self._wobbles = ~bounds.are_slight(self._errors, self._noise)
+        self._wobbles = ~bounds.are_slight(self._errors, self._noise, follows_noise(self._settings))
         if self._wobble and self._wobbles.any():
             self._wobble.find(exact, assumed, steady[: rows.max() + 1])
             found = self._wobble.factors(self._pairs // self._wobble.group, rows)

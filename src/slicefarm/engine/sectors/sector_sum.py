@@ -70,7 +70,7 @@ class SectorSum(Summing):
         """Rows that were closed ahead of their bundles."""
         self._corrections: Corrections | None = None
         if self._shifts or self._late_flats or settings.remove_rings:
-            wobble = Wobble(settings) if self._decay and self._late_flats else None
+            wobble = Wobble(settings) if self._filter.decay and self._late_flats else None
             self._corrections = Corrections(own, self._course, threads, self._count, rows, wobble)
         if len(centers):
             self._hopeless |= [not in_sectors(settings.changed({"center": center})) for center in centers]
@@ -228,7 +228,7 @@ class SectorSum(Summing):
             lines = np.broadcast_to(frames, (len(frames), *field.gain.shape))[:, sums]
             drift.watch_frames(self._summed, lines, field.part(sums))
         if self._corrections:
-            self._corrections.watch(self._summed, raw)
+            self._corrections.watch(self._summed, raw, frames)
             if self._watched and not (self._late_flats or self._retrieval or isinstance(self._raw, AsIn09)):
                 self._corrections.count_fills(raw[:, self._own], self._raw_field)
         bad = self._screen.bad_angles if self._raw.measured_angles else NONE
@@ -285,18 +285,18 @@ class SectorSum(Summing):
         if not (corrections := self._corrections):
             return
         noise = self._noise.sure(self._levels, good)
-        corrections.survey(field.part(slice(self._rows)), self._retrieval, good, np.sqrt(noise))
+        corrections.survey(field.part(slice(self._rows)), good, np.sqrt(noise))
         if self._watched:
             self._watched.survey(self._threads)
         if self._watched or self._late_flats:
             self._late = late = self._beam_lines(field)
             if self._retrieval and self._late_flats:
-                exact = Retrieval(self._decay, self._margin, self._true_field, self._own, self._threads)
+                exact = Retrieval(self._filter, self._true_field, self._own, self._threads)
                 late.factors[0] = corrections.under_retrieval(exact, self._retrieval, late.factors[0])
 
     def _cut(self) -> None:
         if not self._levels.size:
-            self._levels = self._noise.levels(self._screen.good, self._course.square_weight, self._decay)
+            self._levels = self._noise.levels(self._screen.good, self._course.square_weight, self._filter.decay)
             if self._corrections and not self._raw.measured_angles:
                 self._corrections.make_tables(self._bundles[0])
         levels = np.stack([*self._levels[:2], self._noise.to_follow(self._levels, self._screen.good, lately=True)])

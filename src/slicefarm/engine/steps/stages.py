@@ -9,7 +9,7 @@ import numpy as np
 from slicefarm.engine.bad_projections import FEWEST_ANGLES, verdicts_on
 from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.opening import longest_run
-from slicefarm.engine.paganin import Retrieval
+from slicefarm.engine.paganin import Filter, Retrieval
 from slicefarm.engine.rings import Stripes
 from slicefarm.engine.steps.detector import line_integrals, transmissions
 from slicefarm.engine.steps.hosts import Hosts
@@ -18,7 +18,6 @@ from slicefarm.engine.steps.own import hardened, sorted_median
 from slicefarm.engine.steps.trial import NOT_DETERMINISTIC
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import GOOD
-from slicefarm.model.phase import decay_pixels, phase_margin
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.steps import BLOCK_ROWS, Step, failed, rows_for, widened
 
@@ -60,9 +59,9 @@ def stages_for(
         stages.append(OnSinograms(partial(_each_row, lambda _, sinogram: sorted_median(sinogram, reach), threads)))
     elif settings.removes_rings_first:
         stages.append(OnSinograms(rings))
-    if decay := decay_pixels(settings) / settings.bin:
+    if settings.paganin:
         field = FlatField.of_gain(np.ones_like(field.gain)) if settings.helix else field  # No line keeps its pixels.
-        stages.append(_retrieving(decay, field, within(band, rows_read(settings, rows)), threads))
+        stages.append(_retrieving(Filter.of(settings), field, within(band, rows_read(settings, rows)), threads))
     if settings.is_mapped:
         mover, numbers = Mover(settings, needed[0], band), np.array(settings.used("projections"))
         stages.append(OnProjections(lambda first, lines: mover.moved(numbers[first:][: len(lines)], lines)))
@@ -106,11 +105,9 @@ def _each_row(step: Callable[[int, np.ndarray], np.ndarray], threads: Threads, l
     threads.map(lambda row: np.copyto(lines[:, row], step(row, lines[:, row])), range(lines.shape[1]))
 
 
-def _retrieving(decay: float, field: FlatField, own: slice, threads: Threads) -> OnProjections:
+def _retrieving(kernel: Filter, field: FlatField, own: slice, threads: Threads) -> OnProjections:
     """The filter tells by the gains which rows are lit, so it is given counts again."""
-    retrieval = Retrieval(
-        decay, phase_margin(decay), FlatField.of_gain(field.gain), own, Threads(1, threads.instruction_set)
-    )
+    retrieval = Retrieval(kernel, FlatField.of_gain(field.gain), own, Threads(1, threads.instruction_set))
     return OnProjections(lambda _, lines: line_integrals(retrieval.filtered(transmissions(lines) / field.gain)[0]))
 
 

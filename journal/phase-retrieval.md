@@ -127,7 +127,8 @@ These are CPU seconds after the last frame for one core's 32 rows, with AVX-512 
 | Without the filter | 0.21 | 0.37 | 0.9 |
 | With it | 0.65 | 0.43 | 0.9 |
 | The stripes' survey is made at seven eighths of the scan, by the opening flats. Only their sizes are found again | 0.34 | 0.37 | 0.9 |
-| The watched projections are kept as they were filtered | 0.30 | 0.37 | 0.9 |
+| The watched projections are kept as they were filtered. That saves 0.04 in a profile, and is lost in the noise here | 0.34 | 0.38 | 0.95 |
+| The same at 1e-4 | 0.35 | 0.39 | 0.95 |
 | The top rows of an eighth of the scan, of which three wobbled | 1.24 | 1.69 | 1.0 |
 | The same, once a binned error may be as large a part of its bound as a plain one | 0.29 | 0.36 | 0.9 |
 

@@ -105,7 +105,8 @@ def test_with_ordinary_noise_phase_retrieval_keeps_its_sectors_and_the_bytes_of_
     phantom = Phantom(sample, 3, 512, np.arange(800) * 0.225, photons=20_000)
     scan, frames = phantom.settings(**PHASE | {"paganin": 1000}, tolerance=1e-4), phantom.frames()
     both = scan, for_engine("fourier-8", scan)
-    monkeypatch.setattr(Filter, "of", lambda _, earlier=Filter.of(both[1]): earlier)  # This is about the rounding.
+    earlier = Filter.of(both[1])
+    monkeypatch.setattr(Filter, "of", lambda _: earlier)  # This is about the rounding.
     assert np.array_equal(*(summed(SectorSum, one, frames, 1).close(0).final.image for one in both))
     assert np.array_equal(*(summed(RunningSum, one, frames, 1).slice(0) for one in both))
 

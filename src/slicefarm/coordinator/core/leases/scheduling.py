@@ -239,11 +239,12 @@ class _Deal:
         A scan that needs much of the link also gets every worker that is not behind it. A live scan with margins
         leaves most workers idle, and any rows that it lacks go to those.
         """
-        sound = ((load, lease) for load, lease in self._leases if not (lease.late or self._has_tall_shares))
+        sound = ((load, lease) for load, lease in self._leases if not lease.late)
         behind = [(load, lease) for load, lease in sound if lease.is_behind(self._scan)]
         members, rows = {load for load, _ in behind}, waiting_rows + sum(len(lease.rows) for _, lease in behind)
         fills_link = rows * self._settings.packed_slice_bytes > self._link * _TASK_S
         first = members | {load for load in ahead_s if fills_link and not load.worker.report.behind_link}
+        first -= members if self._has_tall_shares else set()
         slower_s = self._slower_s(list(ahead_s), math.ceil(rows / len(ahead_s)))
         loads = sorted(ahead_s, key=lambda load: (load not in first, ahead_s[load] + slower_s[load], load.held_bytes))
         usual = sorted((load.worker.report for load in loads), key=lambda report: report.speed.gups(2048))
@@ -252,7 +253,8 @@ class _Deal:
         summing = sum(len(lease.rows) for _, lease in self._leases if not lease.is_summed(self._scan))
         link = self._link * max(0.25, rows / (waiting_rows + summing))  # Those that keep up need their part.
         shares = fewest_shares(self._scan, rows, most_rows, usual[len(usual) // 2], [ahead_s[x] for x in loads], link)
-        return loads[: max(shares + len(first - members), len(first))], math.ceil(rows / shares)
+        wanted = max(1, shares - len(members)) if self._has_tall_shares else shares
+        return loads[: max(wanted + len(first - members), len(first))], math.ceil(rows / shares)
 
     def _slower_s(self, loads: list[Load], rows: int) -> dict[Load, float]:
         """What these rows would take each beyond the fastest one's time, with a margin so that noise moves none.

@@ -20,7 +20,8 @@ from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import call, open_session
 from slicefarm.net.keys import server_keys
-from slicefarm.net.server import message_response, read_message, serving
+from slicefarm.net.server import message_response, read_message
+from slicefarm.net.serving import serving
 
 _TIMEOUT_S = 900
 _FAILURE_TIMEOUT_S = 10

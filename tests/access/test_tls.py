@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import ssl
 import subprocess
 
 import msgspec
@@ -18,7 +17,8 @@ from slicefarm.model.credentials import Credentials
 from slicefarm.net.calls import call, node_session, open_session
 from slicefarm.net.certificates import authority_pem
 from slicefarm.net.keys import keys_of
-from slicefarm.net.server import message_response, serving
+from slicefarm.net.server import message_response
+from slicefarm.net.serving import serving
 from tests.plans import steady_plan
 from tests.system.commands import refusal, slicefarm, succeeds
 from tests.system.scans import random_scan
@@ -101,7 +101,6 @@ async def test_the_browsers_authority_vouches_only_for_the_clusters_hosts(host, 
     credentials = Credentials(SECRET)
     authority = authority_pem(credentials, only_for=vouched).decode()
     async with _echoing(host) as config, open_session(_token(host), authority=authority) as session:
-        session.connector._ssl.verify_flags |= ssl.VERIFY_X509_STRICT  # As Python 3.13 has it.
         with contextlib.nullcontext() if accepted else pytest.raises(Problem, match="subtree"):
             assert await call(session, config.coordinators[0].url, None, str, 20) == "here"
 

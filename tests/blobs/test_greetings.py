@@ -7,7 +7,8 @@ from slicefarm.blobs.client import Stores
 from slicefarm.model.config import StoreNode
 from slicefarm.net.calls import node_session
 from slicefarm.net.keys import keys_of
-from slicefarm.net.server import message_response, serving
+from slicefarm.net.server import message_response
+from slicefarm.net.serving import serving
 from tests.coordinator.stage import config
 
 

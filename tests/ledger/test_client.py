@@ -8,18 +8,18 @@ import threading
 import time
 from pathlib import Path
 
-import aiohttp
 import pytest
 from aiohttp import web
-from aiohttp.test_utils import TestServer
 
 from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.marks import kept_mark
 from slicefarm.ledger.protocol import Applied, foreign_mark
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.calls import open_session
 from slicefarm.net.loops import run_together
 from slicefarm.net.rpc import RPC_PATH, serve_rpc
 from slicefarm.net.turns import Turns
+from tests.net.listener import Listener
 
 
 @contextlib.asynccontextmanager
@@ -35,15 +35,13 @@ async def caller_of(member, names, connections=None):
             connections.append(request.match_info["name"])
         return await serve_rpc(request, functools.partial(answer, request.match_info["name"]))
 
-    app = web.Application()
-    app.router.add_get("/{name}" + RPC_PATH, rpc)
     with tempfile.TemporaryDirectory() as folder:
         async with (
-            TestServer(app) as server,
-            aiohttp.ClientSession() as session,
+            Listener(web.get("/members/{name}" + RPC_PATH, rpc)) as server,
+            open_session("token") as session,
             kept_mark(Path(folder, "mark"), "caller") as mark,
         ):
-            urls = [str(server.make_url(f"/{name}")) for name in names]
+            urls = [f"{server.url}/members/{name}" for name in names]
             async with contextlib.aclosing(Ledger(session, urls, "caller", mark)) as ledger:
                 yield ledger
 

@@ -19,13 +19,16 @@ from slicefarm.net.tls import trusting
 async def dial(monkeypatch):
     """Connects and sends without letting the server run. `dial.served` has what it then hears, in order."""
     monkeypatch.setattr(accepting, "MOST_CLIENTS", 24)
-    transports = []
+    transports, opening = [], []
 
     class Listener(asyncio.Protocol):
         connection_made = transports.append
 
         def data_received(self, data):
             dial.served.append(data)
+
+    def let_in(caller):
+        opening.append(asyncio.create_task(asyncio.get_running_loop().connect_accepted_socket(Listener, caller.socket)))
 
     def dial(first_bytes):
         caller = closing.enter_context(socket.create_connection(("127.0.0.1", node.port)))
@@ -40,7 +43,7 @@ async def dial(monkeypatch):
     dial.served, dial.until_served = [], until_served
     with Ports() as ports, contextlib.ExitStack() as closing:
         node = Node(name="n", port=ports.claim_any(), data_dir="")
-        with accepting.accepting_in_turn(node, lambda _: Listener(), None):
+        with accepting.accepting_in_turn(node, let_in):
             yield dial
         for transport in transports:
             transport.close()

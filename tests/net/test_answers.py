@@ -1,4 +1,4 @@
-"""What aiohttp's server does with unread answers, too many connections and awkward requests."""
+"""What a coordinator's server does with unread answers, too many connections and awkward requests."""
 
 import asyncio
 import contextlib
@@ -11,10 +11,11 @@ from aiohttp import web
 from slicefarm.local.ports import Ports
 from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
-from slicefarm.net import accepting, answers
+from slicefarm.net import accepting
 from slicefarm.net.bodies import Bodies
 from slicefarm.net.keys import server_keys
-from slicefarm.net.server import GROUP, serving
+from slicefarm.net.server import GROUP
+from slicefarm.net.serving import serving
 
 LARGE_BYTES = 30 << 20
 
@@ -25,7 +26,7 @@ class Connection:
 
     async def ask(self, line, rest=b"\r\n"):
         """The status. The body stays unread."""
-        self.writer.write(line + b" HTTP/1.1\r\nHost: x\r\n" + rest)
+        self.writer.write(line.replace(b" /", b" /of/", 1) + b" HTTP/1.1\r\nHost: x\r\n" + rest)
         self.head = await self.reader.readuntil(b"\r\n\r\n")
         return int(self.head.split()[1])
 
@@ -54,7 +55,8 @@ async def connect(monkeypatch):
 
     with Ports() as ports:
         node = Node(name="node", port=ports.claim_any(), data_dir="")
-        keys, routes = server_keys(Credentials("s" * 32), node.role, ""), [web.route("*", "/{group}/{bytes}", zeros)]
+        keys = server_keys(Credentials("s" * 32), node.role, "")
+        routes = [route("/of/{group}/{bytes}", zeros) for route in (web.get, web.put)]
         async with serving(node, keys, routes, 100, by_path, inner=[Bodies()]):
             with contextlib.ExitStack() as closing:
                 yield connect
@@ -70,7 +72,7 @@ async def test_one_groups_unread_answers_are_bounded_and_leave_room_for_others(c
 
 
 async def test_a_caller_who_takes_nothing_is_dropped(connect, monkeypatch):
-    monkeypatch.setattr(answers, "_PIECE_S", 0.01)
+    monkeypatch.setattr("slicefarm.net.front._READER_SILENCE_S", 0.01)
     stuck, later, only_one = await connect(), await connect(), b"GET /a/%d" % (4 * LARGE_BYTES)
     assert await stuck.ask(only_one) == 200
     while await later.ask(only_one) == 503:

@@ -14,7 +14,8 @@ from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import ScanSettings
 from slicefarm.net import bodies
 from slicefarm.net.keys import server_keys
-from slicefarm.net.server import BODY, GROUP, RECHECK, serving, unauthorized
+from slicefarm.net.server import BODY, GROUP, RECHECK, unauthorized
+from slicefarm.net.serving import serving
 
 
 class Server:
@@ -27,7 +28,7 @@ class Server:
         reader, writer = await asyncio.open_connection("127.0.0.1", self.port)
         self.closing.callback(writer.close)
         lines = "".join(f"{name.replace('_', '-')}: {value}\r\n" for name, value in headers.items())
-        writer.write(f"PUT /{group} HTTP/1.1\r\nHost: x\r\n{lines}\r\n".encode() + body)
+        writer.write(f"PUT /of/{group} HTTP/1.1\r\nHost: x\r\n{lines}\r\n".encode() + body)
         return reader, writer
 
     async def status(self, group, body, **headers):
@@ -39,7 +40,7 @@ class Server:
 async def server():
     async def by_path(request, handler):
         request[GROUP] = request.path
-        if request.path == "/revoked":
+        if request.path == "/of/revoked":
             request[RECHECK] = AsyncMock(side_effect=unauthorized())
         return await handler(request)
 
@@ -49,7 +50,7 @@ async def server():
     with Ports() as ports, contextlib.ExitStack() as closing:
         node = Node(name="node", port=ports.claim_any(), data_dir="")
         keys = server_keys(Credentials("s" * 32), node.role, "")
-        async with serving(node, keys, [web.put("/{group}", measure)], 100, by_path, inner=[bodies.Bodies()]):
+        async with serving(node, keys, [web.put("/of/{group}", measure)], 100, by_path, inner=[bodies.Bodies()]):
             yield Server(node.port, closing)
 
 

@@ -4,7 +4,6 @@ import contextlib
 import msgspec
 import pytest
 from aiohttp import web
-from aiohttp.test_utils import TestServer
 
 from slicefarm.model.config import Node
 from slicefarm.model.errors import Problem, unavailable
@@ -12,14 +11,13 @@ from slicefarm.net.calls import node_session, open_session, pool_of
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.rpc import RPC_PATH, serve_rpc
 from tests.coordinator.stage import config
+from tests.net.listener import Listener
 
 
 class Coordinator:
     def __init__(self, answer):
         self.connections = self.calls = 0
-        self._answer, app = answer, web.Application()
-        app.add_routes([web.get(RPC_PATH, self._serve)])
-        self.server = TestServer(app)
+        self._answer, self.server = answer, Listener(web.get(RPC_PATH, self._serve))
 
     async def _serve(self, request):
         self.connections += 1

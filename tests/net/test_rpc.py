@@ -2,6 +2,8 @@ import asyncio
 import contextlib
 import functools
 
+import aiohttp
+import msgspec
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
@@ -10,6 +12,7 @@ from slicefarm.model.errors import Problem, invalid
 from slicefarm.net.calls import open_session
 from slicefarm.net.rpc import RPC_PATH, RpcConnection, serve_rpc, take_call
 from slicefarm.net.server import decode
+from tests.net.listener import Listener
 
 
 class Echo:
@@ -44,12 +47,10 @@ class Echo:
 
 @contextlib.asynccontextmanager
 async def connection_to(handler):
-    app = web.Application()
-    app.add_routes([web.get(RPC_PATH, handler)])
     async with (
-        TestServer(app) as server,
+        Listener(web.get(RPC_PATH, handler)) as server,
         open_session("token") as session,
-        contextlib.aclosing(RpcConnection(session, f"http://127.0.0.1:{server.port}")) as connection,
+        contextlib.aclosing(RpcConnection(session, server.url)) as connection,
     ):
         yield connection
 
@@ -146,3 +147,46 @@ async def test_a_call_after_its_session_has_closed_gets_503_and_leaves_no_error_
     await connection.aclose()
     assert raised.value.status == 503
     assert connection._carrier.exception() is None
+
+
+SIZES = 0, 100, 110, 130, 65_500, 65_520, 65_540, 3_000_001
+"""Around those at which a WebSocket gives a length in another way."""
+
+
+async def test_a_caller_of_an_earlier_release_is_understood():
+    async with (
+        Listener(web.get(RPC_PATH, Echo().serve)) as server,
+        aiohttp.ClientSession() as session,
+        session.ws_connect(server.url + RPC_PATH, autoping=False) as websocket,
+    ):
+        for size in SIZES:
+            await websocket.send_bytes(b"a number" + msgspec.msgpack.encode(("/now", "x" * size)))
+            assert await websocket.receive_bytes() == b"a number" + msgspec.msgpack.encode(("x" * size, None))
+        await websocket.ping(b"there?")
+        assert (await websocket.receive())[:2] == (aiohttp.WSMsgType.PONG, b"there?")
+
+
+async def test_a_server_of_an_earlier_release_is_understood():
+    async def echo(request):
+        await (websocket := web.WebSocketResponse(compress=False)).prepare(request)
+        async for frame in websocket:
+            _, message = msgspec.msgpack.decode(frame.data[8:])
+            await websocket.send_bytes(frame.data[:8] + msgspec.msgpack.encode((message, None)))
+        return websocket
+
+    (app := web.Application()).add_routes([web.get(RPC_PATH, echo)])
+    async with (
+        TestServer(app) as server,
+        open_session("token") as session,
+        contextlib.aclosing(RpcConnection(session, f"http://127.0.0.1:{server.port}")) as connection,
+    ):
+        for size in SIZES:
+            assert await connection.call("/now", "x" * size, str, 30) == "x" * size
+
+
+async def test_a_call_beyond_the_limit_ends_its_connection_unread(monkeypatch):
+    monkeypatch.setattr("slicefarm.net.rpc._MAX_CALL_BYTES", 1000)
+    async with connection_to((echo := Echo()).serve) as connection:
+        with pytest.raises(Problem, match="closed"):
+            await connection.call("/now", "x" * 1000, str, 30)
+    assert not echo.heard

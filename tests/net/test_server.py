@@ -7,7 +7,7 @@ from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem
 from slicefarm.net.calls import call, open_session
 from slicefarm.net.keys import server_keys
-from slicefarm.net.server import serving
+from slicefarm.net.serving import serving
 
 
 @pytest.mark.parametrize("caller_left", [True, False])

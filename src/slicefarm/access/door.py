@@ -17,7 +17,8 @@ from slicefarm.model.config import ClusterConfig, Node
 from slicefarm.net.handshake import Handshake
 from slicefarm.net.keys import keys_of
 from slicefarm.net.metrics import Meter
-from slicefarm.net.server import Wrapper, serving
+from slicefarm.net.server import Wrapper
+from slicefarm.net.serving import serving
 
 
 @contextlib.asynccontextmanager
@@ -25,7 +26,7 @@ async def serving_clients(
     config: ClusterConfig,
     node: Node,
     ledger: Ledger,
-    routes: Iterable[web.AbstractRouteDef],
+    routes: Iterable[web.RouteDef],
     max_body_bytes: int,
     figures: Collector,
     handshake: Handshake,

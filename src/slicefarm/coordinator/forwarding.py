@@ -5,12 +5,11 @@ All requests share one connection, which outlives those that are given up.
 """
 
 import logging
-from typing import Any, NoReturn, cast
+from typing import NoReturn
 
 import aiohttp
 import msgspec
 from aiohttp import web
-from yarl import URL
 
 from slicefarm.access.guard import CALLER, GUARD, Caller
 from slicefarm.coordinator.api.requests import wait_s
@@ -19,6 +18,7 @@ from slicefarm.ledger.protocol import ROLLED_BACK
 from slicefarm.model.config import ClusterConfig, Node, node_named
 from slicefarm.model.credentials import fingerprint
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.front import Request
 from slicefarm.net.rpc import RpcConnection, serve_rpc
 from slicefarm.net.server import BODY, ROLE, bearer_token, decode, matches, problem_response
 from slicefarm.net.turns import Turns
@@ -34,7 +34,7 @@ class _Asked(msgspec.Struct, array_like=True):
     method: str
     path: bytes
     query: bytes
-    """Apart, and as they came. Parsed again as one URL, they could name another scan."""
+    """Both are as they came, with their escapes."""
     caller: Caller
     body: bytearray
 
@@ -43,17 +43,6 @@ class _Answer(msgspec.Struct, array_like=True):
     status: int
     headers: dict[str, str]
     body: bytes
-
-
-class _PassedOn(dict[Any, Any]):
-    """Stands in for the client's request. aiohttp can clone a request, but cannot give the clone another route."""
-
-    def __init__(self, clone: web.Request, match_info: web.UrlMappingMatchInfo) -> None:
-        super().__init__(clone)
-        self._clone, self.match_info = clone, match_info
-
-    def __getattr__(self, name: str) -> object:
-        return getattr(self._clone, name)
 
 
 class Forwarder:
@@ -97,9 +86,8 @@ async def serve_standby(config: ClusterConfig, name: str, turns: Turns, connecti
     only_key = fingerprint(old.links.text) if shows_old else None
 
     async def handle(asked: _Asked) -> _Answer:
-        url = URL.build(path=asked.path.decode(errors=_RAW), query_string=asked.query.decode(errors=_RAW), encoded=True)
-        clone = connection.clone(method=asked.method, rel_url=url)
-        request = cast(web.Request, _PassedOn(clone, await connection.app.router.resolve(clone)))
+        assert isinstance(connection, Request)
+        request = connection.passed_on(asked.method, (asked.path + b"?" + asked.query).decode(errors=_RAW))
         request[BODY] = asked.body
         caller = asked.caller._replace(key=only_key or asked.caller.key)
         try:

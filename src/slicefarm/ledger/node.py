@@ -28,7 +28,8 @@ from slicefarm.net.handshake import Handshake
 from slicefarm.net.keys import keys_of
 from slicefarm.net.loops import run_together
 from slicefarm.net.rpc import RPC_PATH, serve_rpc
-from slicefarm.net.server import ROLE, decode, health_route, message_response, read_message, serving
+from slicefarm.net.server import ROLE, decode, health_route, message_response, read_message
+from slicefarm.net.serving import serving
 
 _GATHER_S = 0.01
 """While frames come quickly, writes to etcd are at least so far apart. Each costs it about 12 ms of CPU."""

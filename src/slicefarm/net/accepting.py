@@ -12,7 +12,6 @@ import math
 import resource
 import select
 import socket
-import ssl
 from collections import deque
 from collections.abc import Callable, Iterator
 from typing import NoReturn
@@ -26,7 +25,6 @@ log = logging.getLogger(__name__)
 _BACKLOG = 4096
 _TURNS_A_HANDSHAKE, _NODES_A_TURN = 2, 4
 """The first is for clients."""
-_HANDSHAKE_S = 10
 _FIRST_BYTES = 2048
 _FILES_A_TURN = 1 / 32
 """Of those that may be open. Connections that are closed to make room take a few turns of the loop to go."""
@@ -70,23 +68,20 @@ def accepting(node: Node, take: Callable[[socket.socket], None], once_heard: boo
 
 
 @contextlib.contextmanager
-def accepting_in_turn(
-    node: Node, protocol: Callable[[Caller], asyncio.Protocol], context: ssl.SSLContext | None
-) -> Iterator[None]:
-    with contextlib.closing(queue := _Queue(protocol, context)), accepting(node, queue.take, once_heard=True):
+def accepting_in_turn(node: Node, let_in: Callable[[Caller], None]) -> Iterator[None]:
+    with contextlib.closing(queue := _Queue(let_in, node.uses_tls)), accepting(node, queue.take, once_heard=True):
         yield
 
 
 class _Queue:
     """Clients get at most half of the process's open files."""
 
-    def __init__(self, protocol: Callable[[Caller], asyncio.Protocol], context: ssl.SSLContext | None) -> None:
-        self._protocol, self._context = protocol, context
+    def __init__(self, let_in: Callable[[Caller], None], uses_tls: bool) -> None:
+        self._let_in, self._turns_a_client = let_in, _TURNS_A_HANDSHAKE if uses_tls else 1
         self._most_clients = min(MOST_CLIENTS, most_open_files() // 2)
         self._nodes, self._waiting = list[socket.socket](), deque[socket.socket]()
         self._crowd = Crowd(self._most_clients * 3 // 4)
-        self._tasks: set[asyncio.Task[None]] = {asyncio.create_task(self._keep_letting_in())}
-        self._someone_waits = asyncio.Event()
+        self._letting_in, self._someone_waits = asyncio.create_task(self._keep_letting_in()), asyncio.Event()
 
     def take(self, caller: socket.socket) -> None:
         (self._nodes if _is_a_node(caller) else self._waiting).append(caller)
@@ -97,8 +92,7 @@ class _Queue:
     def close(self) -> None:
         for caller in *self._nodes, *self._waiting:
             caller.close()
-        for task in self._tasks:
-            task.cancel()
+        self._letting_in.cancel()
 
     async def _keep_letting_in(self) -> NoReturn:
         """A turn is short when the loop is idle, so new callers get all spare time, and little of any other."""
@@ -111,7 +105,7 @@ class _Queue:
                         self._open(Caller(self._nodes.pop(), None))
                     await asyncio.sleep(0)
                 elif self._open(Caller(self._waiting.pop(), STRANGERS)):
-                    for _ in range(_TURNS_A_HANDSHAKE if self._context else 1):
+                    for _ in range(self._turns_a_client):
                         await asyncio.sleep(0)
 
     def _open(self, caller: Caller) -> bool:
@@ -120,16 +114,8 @@ class _Queue:
             caller.socket.close()
             return False
         self._crowd.add(caller)
-        self._tasks.add(opening := asyncio.create_task(self._shake_hands(caller)))
-        opening.add_done_callback(self._tasks.discard)
+        self._let_in(caller)
         return True
-
-    async def _shake_hands(self, caller: Caller) -> None:
-        loop, limit_s = asyncio.get_running_loop(), _HANDSHAKE_S if self._context else None
-        with contextlib.suppress(OSError):
-            await loop.connect_accepted_socket(
-                lambda: self._protocol(caller), caller.socket, ssl=self._context, ssl_handshake_timeout=limit_s
-            )
 
 
 def has_hung_up(caller: socket.socket) -> bool:

@@ -7,6 +7,7 @@ from aiohttp.typedefs import Handler
 
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.net.allowance import Allowance
+from slicefarm.net.front import Request
 from slicefarm.net.server import BODY, charged_to, require_still_in_force
 
 MAX_JSON_BYTES = 4_000_000
@@ -32,18 +33,19 @@ class Bodies:
                 await require_still_in_force(request)
                 return await handler(request)
             finally:
-                request.pop(BODY, None)  # An idle connection keeps its last request.
+                request.pop(BODY, None)  # Its answer may take long to send.
 
 
 async def _read(request: web.Request) -> bytearray:
-    body = bytearray()
+    assert isinstance(request, Request)
     try:
         async with asyncio.timeout(_ARRIVAL_S):
-            while piece := await request.content.readany():
-                body += piece
-                _checked(len(body))
+            body = bytearray(await request.read_body(MAX_JSON_BYTES))
     except TimeoutError as error:
         raise unavailable(f"The body did not arrive within {_ARRIVAL_S:g} s.") from error
+    except Problem:
+        _checked(request.content_length or 0)  # That of a chunked body is known only now.
+        raise
     if body.count(b",") > _MOST_VALUES:
         raise invalid(f"A JSON body may have at most {_MOST_VALUES:,} values.")
     return body

@@ -4,7 +4,6 @@ Any origin is allowed. Nothing here goes by cookies, so a page can do only what 
 """
 
 from aiohttp import web
-from aiohttp.typedefs import Handler
 
 _ON_EVERY_ANSWER = {"Access-Control-Allow-Origin": "*", "Access-Control-Expose-Headers": "*"}
 _PREFLIGHT = {
@@ -12,19 +11,6 @@ _PREFLIGHT = {
     "Access-Control-Allow-Headers": "Authorization, *",  # The star does not cover Authorization.
     "Access-Control-Max-Age": "7200",
 }
-
-
-def admit_browsers(app: web.Application) -> None:
-    async def on_prepare(request: web.Request, response: web.StreamResponse) -> None:
-        allow_origin(request, response)
-
-    app.middlewares.insert(0, _answer_preflight)
-    app.on_response_prepare.append(on_prepare)
-
-
-@web.middleware
-async def _answer_preflight(request: web.Request, handler: Handler) -> web.StreamResponse:
-    return preflight_answer(request) or await handler(request)
 
 
 def preflight_answer(request: web.Request) -> web.StreamResponse | None:

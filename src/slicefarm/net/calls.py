@@ -1,4 +1,4 @@
-"""A node's session. aiohttp opens its WebSockets, and its pool makes every other request."""
+"""A node's session, whose pool makes its requests."""
 
 from collections.abc import Callable, Mapping
 from typing import Any, TypeVar, cast, get_args
@@ -11,10 +11,10 @@ from slicefarm.model.config import ClusterConfig, Node, Placement
 from slicefarm.model.credentials import Credentials, RoleKey
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.roles import GREETING
-from slicefarm.net.connections import Body
+from slicefarm.net.connections import Body, Connection
 from slicefarm.net.handshake import VERSION_HEADER, Handshake, Offer, offer_in
 from slicefarm.net.pool import Answer, Pool, server_and_path
-from slicefarm.net.tls import authorities, trusting
+from slicefarm.net.tls import authorities
 
 T = TypeVar("T")
 
@@ -22,6 +22,7 @@ NODE_MARK = "slicefarm-node"
 """It is in the first bytes that a node sends: among the protocols that it offers for TLS, or else as its user agent."""
 _SEND_BUFFER_BYTES = 1 << 19
 """Behind the link, a connection may have little in flight, since heartbeats wait in the link's queue behind it."""
+_OTHER_SECRET = "{} goes by another secret. Write every node's file from the same one."
 
 
 class _NodePool(Pool):
@@ -38,14 +39,20 @@ class _NodePool(Pool):
         """A peer that refuses this node counts as down. Passed on, its 401 would blame a client's token."""
         headers = {VERSION_HEADER: self.handshake.header, **headers}
         if (answer := await super().exchange(method, server, path, body, headers, **waits)).status == 401:
-            raise unavailable(f"{server} goes by another secret. Write every node's file from the same one.")
+            raise unavailable(_OTHER_SECRET.format(server))
         self.check(server, answer.status, answer.headers)
         return answer
+
+    async def switch(self, server: str, path: str, headers: Mapping[str, str], timeout_s: float) -> Connection:
+        own = {"User-Agent": NODE_MARK, VERSION_HEADER: self.handshake.header}
+        return await super().switch(server, path, {**own, **headers}, timeout_s)
 
     def check(self, server: str, status: int, headers: Mapping[str, str]) -> None:
         """An answer without the header shows an earlier release, unless it is a proxy's, or a refusal at the door."""
         if (name_of := self._name_of) and (VERSION_HEADER in headers or status < 400 or status in (403, 404)):
             self.handshake.check(headers.get(VERSION_HEADER), lambda: name_of(server))
+        if status == 401:
+            raise Problem(401, "unauthorized", _OTHER_SECRET.format(server))
 
 
 class _WithPool(aiohttp.TCPConnector):
@@ -93,22 +100,9 @@ def open_session(token: str, authority: str | None = None) -> aiohttp.ClientSess
 def _session(
     token_for: Callable[[str], str], authority: str | None, send_bytes: int | None, name_of: Callable[[str], str] | None
 ) -> aiohttp.ClientSession:
-    async def identify(request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType) -> aiohttp.ClientResponse:
-        if token := token_for(server := str(request.url)):
-            request.headers["Authorization"] = f"Bearer {token}"
-        request.headers[VERSION_HEADER] = pool.handshake.header
-        response = await send(request)
-        try:
-            pool.check(server, response.status, response.headers)
-        except Problem:
-            response.close()
-            raise
-        return response
-
-    context = trusting(authority, NODE_MARK) if authority else None
-    connector, headers = _WithPool(limit=0, ssl=context or True), {"User-Agent": NODE_MARK}
-    connector.pool = pool = _NodePool(name_of, token_for, authority, send_bytes, protocol=NODE_MARK)
-    return aiohttp.ClientSession(connector=connector, read_bufsize=1 << 20, middlewares=[identify], headers=headers)
+    connector = _WithPool()
+    connector.pool = _NodePool(name_of, token_for, authority, send_bytes, protocol=NODE_MARK)
+    return aiohttp.ClientSession(connector=connector)
 
 
 async def greet(session: aiohttp.ClientSession, server: str, timeout_s: float) -> Offer:

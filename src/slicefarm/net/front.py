@@ -1,4 +1,4 @@
-"""A store's HTTP server. It runs the handlers and middlewares that aiohttp's would, on thinner connections.
+"""Every node's HTTP server. Its routes, handlers and answers are written as for aiohttp, on thinner connections.
 
 A body stays in the kernel, or with a sender that said `Expect: 100-continue`, until its handler asks for it.
 Only the small ones of convoys are read before that.
@@ -6,6 +6,7 @@ Only the small ones of convoys are read before that.
 
 import asyncio
 import contextlib
+import copy
 import functools
 import logging
 import re
@@ -46,8 +47,8 @@ _BODY_SILENCE_S, _READER_SILENCE_S, _LINGER_S = 20, 30, 10
 _READER_BYTES = 1 << 20
 """A reader must take so many in that time."""
 _STOPPED, _NO_HTTP = "The body stopped arriving.", "This is no HTTP/1 request."
-_MAX_MESSAGE_BYTES = 16_000_000
 _REMEMBERED_BYTES = 1024
+_BODILESS = 101, 204
 _REQUEST_LINE = re.compile(rb"(?:\r\n)?([A-Z]+) ([^\0- \x7f]+) HTTP/1\.([01])\r\n")
 _METHOD_SO_FAR, _BARE_LF = re.compile(rb"(?:\r\n)?[A-Z]+(?: |\Z)"), re.compile(rb"(?<!\r)\n")
 _LAST_LENGTH = re.compile(rb"\r\nContent-Length: ([1-9][0-9]*)\r\n\r\n")
@@ -89,7 +90,7 @@ _remembered_fields = functools.lru_cache(maxsize=1024)(_Fields)
 
 
 class Request(_Base):
-    """Stands in for aiohttp's, as far as stores use it."""
+    """Stands in for aiohttp's, as far as nodes use it."""
 
     method: Any
     path: Any
@@ -103,6 +104,8 @@ class Request(_Base):
     secure: Any = False
     """The connection cuts its own pieces for TLS."""
     total_bytes, is_answered, ticks = 0, False, 0
+    most_message_bytes = 16_000_000
+    find_route: Callable[["Request"], None]
     must_finish = False
     """Otherwise the handler is cancelled if the caller leaves."""
     sharing: Sharing | None = None
@@ -125,9 +128,27 @@ class Request(_Base):
         self.awaits_continue, self.wants_interims = fields.awaits_continue, fields.wants_interims
         self.keep_alive = fields.keep_alive and line[3] == b"1"
 
+    def passed_on(self, method: str, target: str) -> "Request":
+        """Another request, which has come inside this one."""
+        inner = copy.copy(self)
+        inner.method, inner.target = method, target
+        self.find_route(inner)
+        return inner
+
+    @property
+    def rel_url(self) -> Any:
+        """In a path, `#` and a leading `//` mean nothing special."""
+        path, _, query = self.target.partition("?")
+        is_path = path.startswith("/")
+        return URL.build(path=path, query_string=query, encoded=True) if is_path else URL(self.target, encoded=True)
+
+    @property
+    def raw_path(self) -> Any:
+        return self.target
+
     @property
     def query(self) -> Any:
-        return URL(self.target, encoded=True).query
+        return self.rel_url.query
 
     @property
     def content(self) -> Any:
@@ -139,9 +160,9 @@ class Request(_Base):
         return not self.is_chunked and len(self.connection.unread) >= self.content_length
 
     async def read(self) -> Any:
-        if (self.content_length or 0) > _MAX_MESSAGE_BYTES:
-            raise Problem(413, "request_entity_too_large", f"A message may have at most {_MAX_MESSAGE_BYTES} bytes.")
-        return await self.read_body(_MAX_MESSAGE_BYTES)
+        if (self.content_length or 0) > (most_bytes := self.most_message_bytes):
+            raise Problem(413, "request_entity_too_large", f"A message may have at most {most_bytes} bytes.")
+        return await self.read_body(most_bytes)
 
     def check_size(self, size_bytes: int, exactly: bool = False) -> None:
         """Refuses a body that is declared to be of another size, or to be larger."""
@@ -176,7 +197,8 @@ class Request(_Base):
         answer_handshake(self, response)
         if not self.keep_alive:
             response.headers["Connection"] = "close"
-        response.headers["Content-Length"] = str(response.content_length or 0)
+        if response.status not in _BODILESS:
+            response.headers["Content-Length"] = str(response.content_length or 0)
         lines = [f"{name}: {value}\r\n" for name, value in response.headers.items()]
         return "".join([_STATUS_LINES[response.status], *lines, "\r\n"]).encode()
 
@@ -216,6 +238,8 @@ class Convoy(Request):
 class Streamed(web.StreamResponse):
     """An answer that this server sends piece by piece. It must be given its length."""
 
+    least_bytes = 0
+    """If set, it stands for `_READER_BYTES`."""
     _connection: Connection | None = None
     _behind_s = 0.0
 
@@ -229,7 +253,7 @@ class Streamed(web.StreamResponse):
 
     async def write(self, data: Body) -> None:
         assert self._connection
-        self._connection.allow(_READER_SILENCE_S, _READER_BYTES, self._behind_s)
+        self._connection.allow(_READER_SILENCE_S, self.least_bytes or _READER_BYTES, self._behind_s)
         await self._connection.send(b"", data)
         self._behind_s = self._connection.silent_s  # The time until the next piece is not the reader's fault.
 
@@ -281,11 +305,13 @@ class Front:
         self._tasks: set[asyncio.Task[None]] = set()
 
     def adopt(self, accepted: socket.socket, context: "Context | None") -> None:
-        caller = Caller(accepted)
-        self._tasks.add(task := asyncio.create_task(self._serve(caller, context)))
-        task.add_done_callback(self._tasks.discard)
+        self.let_in(caller := Caller(accepted), context)
         if self._crowd:
             self._crowd.add(caller)
+
+    def let_in(self, caller: Caller, context: "Context | None") -> None:
+        self._tasks.add(task := asyncio.create_task(self._serve(caller, context)))
+        task.add_done_callback(self._tasks.discard)
 
     async def aclose(self) -> None:
         for task in (tasks := [*self._tasks, *self._convoys.tasks]):
@@ -382,9 +408,10 @@ class Front:
 
     def _find_route(self, request: Request) -> None:
         request.path = path = request.target.partition("?")[0]
+        request.find_route = self._find_route
         if is_quoted := "%" in path or not path.startswith("/"):
             try:
-                url = URL(request.target, encoded=True)
+                url = request.rel_url
             except ValueError as error:
                 raise invalid(f"This is no URL: {error}.") from error
             request.path, path = url.path, url.path_safe

@@ -103,12 +103,8 @@ class Pool:
         `may_trickle`, it begins anew whenever more of the body has left. Without `times_body`, it ends with the
         answer's head.
         """
-        url, authorization = self._about(server)
-        fields = {"Authorization": authorization, **headers}
-        lines = "".join([f"{name}: {value}\r\n" for name, value in fields.items() if value])
-        lines += "Expect: 100-continue\r\n" * awaits_turn + f"Content-Length: {size_of(body)}\r\n"
-        head, connection = f"{method} {url.path}{path} HTTP/1.1\r\nHost: {url.netloc}\r\n{lines}\r\n".encode(), None
-        flow = None
+        last = "Expect: 100-continue\r\n" * awaits_turn + f"Content-Length: {size_of(body)}\r\n"
+        head, connection, flow = self._head(method, server, path, headers, last), None, None
         try:
             connection = self._reused(server) or await self._connect(server, held_s + silence_s)
             connection.allow(held_s + silence_s)
@@ -153,8 +149,33 @@ class Pool:
                 connection.transport.reset()
         return Answer(answer.status, found, content, began_at)
 
+    async def switch(self, server: str, path: str, headers: Mapping[str, str], timeout_s: float) -> Connection:
+        """A new connection, which has switched to the protocol that the headers ask for. The caller closes it."""
+        with contextlib.ExitStack() as on_failure:
+            try:
+                async with asyncio.timeout(timeout_s):
+                    on_failure.callback((connection := await self._connect(server, timeout_s)).transport.abort)
+                    await connection.send(self._head("GET", server, path, headers))
+                    answer = await _read_head(connection, until=101)
+            except (OSError, httptools.HttpParserError, Problem) as error:
+                raise no_answer(server, error) from error
+            self.check(server, answer.status, answer.headers)
+            if answer.status != 101:
+                raise no_answer(server, ConnectionError(f"It answered {answer.status}"))
+            on_failure.pop_all()
+        return connection
+
+    def check(self, server: str, status: int, headers: Mapping[str, str]) -> None:
+        """Raises if the answer shows that this server is of no use."""
+
     async def aclose(self) -> None:
         await self._connections.aclose()
+
+    def _head(self, method: str, server: str, path: str, headers: Mapping[str, str], last: str = "") -> bytes:
+        url, authorization = self._about(server)
+        fields = {"Authorization": authorization, **headers}
+        lines = "".join([f"{name}: {value}\r\n" for name, value in fields.items() if value])
+        return f"{method} {url.path}{path} HTTP/1.1\r\nHost: {url.netloc}\r\n{lines}{last}\r\n".encode()
 
     def _reused(self, server: str) -> Connection | None:
         """The newest, so that a pool shrinks again after a peak."""
@@ -222,7 +243,8 @@ class _Flow:
 class _Head:
     def __init__(self, text: bytes) -> None:
         self.headers = CIMultiDict[str]()
-        (parser := httptools.HttpResponseParser(self)).feed_data(text)
+        with contextlib.suppress(httptools.HttpParserUpgrade):
+            (parser := httptools.HttpResponseParser(self)).feed_data(text)
         self.status = parser.get_status_code()
         is_delimited = "Content-Length" in self.headers or "Transfer-Encoding" in self.headers or self.status == 204
         self.keeps_alive = is_delimited and self.headers.get("Connection", "").lower() != "close"

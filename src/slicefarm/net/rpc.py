@@ -11,17 +11,19 @@ import itertools
 import logging
 import socket
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
 from aiohttp import web
 
-from slicefarm.model.errors import Problem
-from slicefarm.net.handshake import IncompatibleError
-from slicefarm.net.loops import run_together
+from slicefarm.model.errors import Problem, invalid
+from slicefarm.net.calls import pool_of
+from slicefarm.net.connections import Bytes, Connection
+from slicefarm.net.front import Request, Streamed
 from slicefarm.net.pool import no_answer
 from slicefarm.net.server import decode, require_still_in_force
+from slicefarm.net.websocket import WebSocket, agreeing_to_switch, asking_to_switch
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -61,10 +63,10 @@ def take_call(waiting: list[T]) -> list[T]:
 
 async def serve_rpc(request: web.Request, answer: Answerer) -> web.StreamResponse:
     """Answers calls until the caller leaves."""
-    websocket = web.WebSocketResponse(compress=False, max_msg_size=_MAX_CALL_BYTES)
+    assert isinstance(request, Request)
     replying: dict[bytes, asyncio.Task[None]] = {}
 
-    async def reply(number: bytes, encoded: bytes) -> None:
+    async def reply(number: bytes, encoded: Bytes) -> None:
         try:
             await require_still_in_force(request)
             call = decode(encoded, _Call)
@@ -75,30 +77,24 @@ async def serve_rpc(request: web.Request, answer: Answerer) -> web.StreamRespons
             log.exception("A node's call failed.")
             answered = _encode((None, (503, "unavailable", f"The call failed there: {error!r:.300}")))
         replying.pop(number, None)
-        with contextlib.suppress(ConnectionError):
-            await websocket.send_bytes(number + answered)
+        websocket.send(number + answered)
 
-    _end_when_cut_off(request.get_extra_info("socket"))
-    try:
-        await websocket.prepare(request)
-    except ConnectionError:  # The caller gave up while it waited to be let in.
-        return web.Response(status=503)
-    now, renew_at = asyncio.get_running_loop().time, 0.0
-    async with asyncio.TaskGroup() as tasks:
-        with contextlib.suppress(TimeoutError, ConnectionError):
-            async with asyncio.timeout(_IDLE_S) as silence:
-                while (frame := await websocket.receive()).type == aiohttp.WSMsgType.BINARY:
-                    if now() > renew_at:  # A new timer for every call would cost a crowd's server 5%.
-                        renew_at = now() + _IDLE_S / 10
-                        silence.reschedule(renew_at + _IDLE_S)
-                    number, call = frame.data[:_NUMBER_BYTES], frame.data[_NUMBER_BYTES:]
+    if not (agreeing := agreeing_to_switch(request.headers)):
+        raise invalid("Nodes call each other over a WebSocket. Does a proxy pass none on?")
+    await (response := Streamed(status=101, headers=agreeing)).prepare(request)
+    response.force_close()
+    with _ending_when_cut_off(request.connection, False, _IDLE_S, _MAX_CALL_BYTES) as websocket:
+        async with asyncio.TaskGroup() as tasks:
+            with contextlib.suppress(ConnectionError):
+                while True:
+                    number, call = _numbered(await websocket.receive())
                     if call:
                         replying[number] = tasks.create_task(reply(number, call))
                     elif unwanted := replying.pop(number, None):
                         unwanted.cancel()
-        for unwanted in replying.values():
-            unwanted.cancel()
-    return websocket
+            for unwanted in replying.values():
+                unwanted.cancel()
+    return response
 
 
 class RpcConnection:
@@ -107,18 +103,20 @@ class RpcConnection:
     def __init__(self, session: aiohttp.ClientSession, url: str, silence_s: float | None = None) -> None:
         self._session, self._url, self._silence_s = session, url, silence_s
         self._numbers = itertools.count()
-        self._unsent: asyncio.Queue[bytes] = asyncio.Queue()
-        self._waiting: dict[bytes, asyncio.Future[bytes | Problem]] = {}
+        self._unsent: dict[bytes, bytes] = {}
+        """The calls that wait for the connection."""
+        self._waiting: dict[bytes, asyncio.Future[Bytes | Problem]] = {}
+        self._websocket: WebSocket | None = None
         self._carrier: asyncio.Task[None] | None = None
 
     async def call(self, path: str, message: object, answer: type[T], timeout_s: float) -> T:
         """Raises the server's `Problem`, or a 503 if no answer came within `timeout_s`."""
         if not self._carrier or self._carrier.done():
-            self._unsent = asyncio.Queue()
             self._carrier = asyncio.create_task(self._carry())
         number = next(self._numbers).to_bytes(_NUMBER_BYTES)
-        self._unsent.put_nowait(number + _encode((path, message)))
+        self._unsent[number] = _encode((path, message))
         outcome = self._waiting[number] = asyncio.get_running_loop().create_future()
+        self._send_unsent()
         try:
             async with asyncio.timeout(timeout_s):
                 encoded = await outcome
@@ -126,8 +124,8 @@ class RpcConnection:
             raise no_answer(self._url, error) from error
         finally:
             del self._waiting[number]
-            if outcome.cancelled():
-                self._unsent.put_nowait(number)
+            if not self._unsent.pop(number, None) and outcome.cancelled() and self._websocket:
+                self._websocket.send(number)
         if isinstance(encoded, Problem):
             raise encoded
         if (reply := decode(encoded, _Reply)).refusal:
@@ -141,46 +139,41 @@ class RpcConnection:
 
     async def _carry(self) -> None:
         """When it ends, every waiting call fails, so none is ever sent twice."""
-        cause: Exception = ConnectionResetError("the connection was closed")
+        cause = no_answer(self._url, ConnectionResetError("the connection was closed"))
         try:
             if self._session.closed:  # A call may outlive its node's shutdown by a moment.
-                raise cause
-            async with asyncio.timeout(_OPEN_WITHIN_S):
-                # A peer that is given up on is not waited for.
-                timeout = aiohttp.ClientWSTimeout(ws_receive=self._silence_s, ws_close=0)
-                websocket = await self._session.ws_connect(self._url + RPC_PATH, max_msg_size=0, timeout=timeout)
-            async with websocket:
-                _end_when_cut_off(websocket.get_extra_info("socket"))
-                await run_together(self._keep_sending(websocket), self._keep_receiving(websocket))
-        except (aiohttp.ClientError, OSError, IncompatibleError) as error:
-            cause = error
+                return
+            connection = await pool_of(self._session).switch(self._url, RPC_PATH, asking_to_switch(), _OPEN_WITHIN_S)
+            with _ending_when_cut_off(connection, True, self._silence_s) as self._websocket:
+                self._send_unsent()
+                while True:
+                    self._settle(*_numbered(await self._websocket.receive()))
+        except Problem as problem:
+            cause = problem
+        except OSError:
+            pass
         finally:
+            self._websocket = None
+            self._unsent.clear()
             for number in self._waiting:
-                self._settle(number, self._problem(cause))
+                self._settle(number, type(cause)(cause.status, cause.code, cause.detail))
 
-    async def _keep_sending(self, websocket: aiohttp.ClientWebSocketResponse) -> None:
-        while True:
-            message = await self._unsent.get()
-            if len(message) == _NUMBER_BYTES or message[:_NUMBER_BYTES] in self._waiting:
-                await websocket.send_bytes(message)
+    def _send_unsent(self) -> None:
+        if self._websocket:
+            for number, call in self._unsent.items():
+                self._websocket.send(number + call)
+            self._unsent.clear()
 
-    async def _keep_receiving(self, websocket: aiohttp.ClientWebSocketResponse) -> None:
-        while (frame := await websocket.receive()).type == aiohttp.WSMsgType.BINARY:
-            self._settle(frame.data[:_NUMBER_BYTES], frame.data[_NUMBER_BYTES:])
-
-    def _settle(self, number: bytes, reply: bytes | Problem) -> None:
+    def _settle(self, number: bytes, reply: Bytes | Problem) -> None:
         if (outcome := self._waiting.get(number)) and not outcome.done():
             outcome.set_result(reply)
 
-    def _problem(self, cause: Exception) -> Problem:
-        if isinstance(cause, IncompatibleError):
-            return IncompatibleError(*cause.args)
-        if isinstance(cause, aiohttp.WSServerHandshakeError) and cause.status == 401:
-            detail = f"{self._url} goes by another secret. Write every node's file from the same one."
-            return Problem(401, "unauthorized", detail)
-        return no_answer(self._url, cause)
+
+def _numbered(message: Bytes) -> tuple[bytes, Bytes]:
+    return bytes(message[:_NUMBER_BYTES]), message[_NUMBER_BYTES:]
 
 
-def _end_when_cut_off(connection: socket.socket | None) -> None:
-    if connection:  # None if the peer has already left.
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNACKNOWLEDGED_MS)
+def _ending_when_cut_off(connection: Connection, *manner: Any) -> contextlib.AbstractContextManager[WebSocket]:
+    if not connection.transport.is_closing():  # The peer may have left already.
+        connection.transport.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNACKNOWLEDGED_MS)
+    return contextlib.closing(WebSocket(connection, *manner))

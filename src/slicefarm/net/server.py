@@ -1,28 +1,20 @@
-"""Serving HTTP: the token check, errors as problem documents, and bodies as msgspec structs."""
+"""What handlers share: the token check, errors as problem documents, and bodies as msgspec structs."""
 
-import asyncio
-import contextlib
-import functools
 import hmac
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 from http import HTTPStatus
-from typing import Any, TypeVar, cast
+from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from slicefarm.model.config import Node
 from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.roles import GREETING, Role, require_route
 from slicefarm.model.scan import scan_name
-from slicefarm.net.accepting import accepting_in_turn
-from slicefarm.net.answers import Answers
-from slicefarm.net.browsers import admit_browsers
 from slicefarm.net.crowd import STRANGERS, Caller
 from slicefarm.net.handshake import VERSION_HEADER, Handshake
-from slicefarm.net.tls import showing
 
 T = TypeVar("T")
 Wrapper = Callable[[web.Request, Handler], Awaitable[web.StreamResponse]]
@@ -48,101 +40,15 @@ BODY = web.RequestKey[bytearray]("body")
 
 CALLER_LEFT = 499
 _ROUTING_CODES = {404: "not_found", 405: "method_not_allowed", 413: "request_entity_too_large"}
-"""For aiohttp's own refusals. `HTTPStatus` names them differently from one Python to the next."""
-_NOT_HTTP = (
-    "This is no valid HTTP/1 request. Its URL must be ASCII, with other letters escaped, "
-    "and that and each header may have at most 8,190 bytes."
-)
+"""For the router's refusals. `HTTPStatus` names them differently from one Python to the next."""
 _NO_VALID_TOKEN = (
     "The token is missing, wrong or revoked. Commands take it from cluster.json. "
     "Over HTTP, send it as `Authorization: Bearer TOKEN`."
 )
 
 
-@contextlib.asynccontextmanager
-async def serving(
-    node: Node,
-    keys: Keys,
-    routes: Iterable[web.AbstractRouteDef],
-    max_body_bytes: int,
-    guard: Wrapper | None = None,
-    meter: Wrapper | None = None,
-    inner: Iterable[Wrapper] = (),
-    handshake: Handshake | None = None,
-) -> AsyncIterator[None]:
-    """Listens as `node`. By default only other nodes get in, each to the routes of its role.
-
-    A request passes `meter`, `guard` and then each of `inner`. No body is inflated, since its size would be unbounded.
-    """
-    handshake = handshake or Handshake()
-
-    async def on_prepare(request: web.Request, response: web.StreamResponse) -> None:
-        answer_handshake(request, response)
-
-    async def nodes_only(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if request.path != "/healthz":
-            admit_node(request, keys, handshake)
-        return await handler(request)
-
-    async def answering(request: web.Request, handler: Handler) -> web.StreamResponse:
-        request[CALLER] = caller = cast(_Protocol, request.protocol).caller
-        caller.owner = caller.owner or STRANGERS  # A node's word is taken only until the guard has seen its token.
-        caller.begin()
-        try:
-            return await answers.send(request, await handler(request), caller.owner)
-        except Problem as problem:
-            return problem_response(problem)
-        finally:
-            caller.end()
-
-    def protocol(caller: Caller) -> _Protocol:
-        assert runner.server
-        unread_bytes = 1 << (16 if node.role == "coordinator" else 20)  # Each connection can hold twice that.
-        return _Protocol(caller, runner.server, unread_bytes)
-
-    answers, wrappers = Answers(), [meter, answering, *checks(guard or nodes_only), *inner]
-    middlewares = [web.middleware(functools.partial(wrapper)) for wrapper in wrappers if wrapper]
-    app = web.Application(middlewares=middlewares, client_max_size=max_body_bytes)
-    admit_browsers(app)
-    app.on_response_prepare.append(on_prepare)
-    app.add_routes([*routes, greeting_route()])
-    runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
-    await runner.setup()
-    try:
-        with accepting_in_turn(node, protocol, showing(node, keys) if node.uses_tls else None):
-            yield
-    finally:
-        await runner.cleanup()
-
-
-class _Protocol(web.RequestHandler):
-    """Gives the usual form to the errors that aiohttp answers by itself, outside any middleware."""
-
-    def __init__(self, caller: Caller, server: web.Server, unread_bytes: int) -> None:
-        loop, self.caller = asyncio.get_running_loop(), caller
-        options: dict[str, Any] = {"access_log": None, "auto_decompress": False, "read_bufsize": unread_bytes}
-        super().__init__(server, loop=loop, **options)
-
-    def handle_error(
-        self, request: web.BaseRequest, status: int = 500, exc: BaseException | None = None, message: str | None = None
-    ) -> web.StreamResponse:
-        if status >= 500:
-            super().handle_error(request, status, exc)  # It logs, and raises if an answer has begun.
-        problem = own_fault() if status >= 500 else invalid(_NOT_HTTP)  # `message` may quote a token.
-        response = problem_response(problem)
-        response.force_close()
-        return response
-
-    async def finish_response(
-        self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
-    ) -> tuple[web.StreamResponse, bool]:
-        if isinstance(resp, web.HTTPExpectationFailed):
-            resp = problem_response(invalid("`Expect` can only be `100-continue`."))
-        return await super().finish_response(request, resp, start_time)
-
-
 def checks(guard: Wrapper) -> list[Wrapper]:
-    """What every request passes, on either kind of server."""
+    """What every request passes."""
     return [_answering_problems, guard, _charging, _refusing_encodings]
 
 
@@ -222,7 +128,7 @@ async def read_message(request: web.Request, kind: type[T]) -> T:
     return decode(await request.read(), kind)
 
 
-def decode(message: bytes | msgspec.Raw, kind: type[T]) -> T:
+def decode(message: bytes | bytearray | memoryview | msgspec.Raw, kind: type[T]) -> T:
     try:
         return msgspec.msgpack.decode(message, type=kind)
     except msgspec.DecodeError as error:
@@ -269,8 +175,6 @@ async def _answering_problems(request: web.Request, handler: Handler) -> web.Str
         return await handler(request)
     except web.HTTPError as error:
         return problem_response(Problem(error.status, _ROUTING_CODES.get(error.status, "invalid"), error.text or ""))
-    except web.RequestPayloadError:
-        return problem_response(invalid("The body is not encoded as its headers say."))
     except Problem as problem:
         return problem_response(problem)
     except ConnectionResetError:

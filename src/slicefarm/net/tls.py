@@ -12,9 +12,6 @@ from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import invalid
 from slicefarm.net.memfd import memfd_create
 
-TLS_PIECE_BYTES = 1 << 18
-"""A connection's buffer grows to its largest write and stays so. Small writes also stay in the processor's cache."""
-
 
 def authorities(config: ClusterConfig) -> str | None:
     """Those that vouch for the cluster's nodes, as PEM: its own, and the facility's. None if no node uses TLS."""

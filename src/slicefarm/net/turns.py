@@ -106,8 +106,11 @@ class Turns:
         await self._wait(lane := _Lane(group, method == "PUT"), arrival)
         if time.monotonic() - arrived_at > _LONGEST_WAIT_S:
             raise unavailable("The coordinator is busy with other requests of this group.")
-        ON_BEHALF_OF.set(group or "")  # Each request has a task of its own.
-        return await self._in_steps(lane, arrival, begin().__await__())
+        before = ON_BEHALF_OF.set(group or "")
+        try:
+            return await self._in_steps(lane, arrival, begin().__await__())
+        finally:
+            ON_BEHALF_OF.reset(before)
 
     @types.coroutine
     def _in_steps(self, lane: _Lane, arrival: int, steps: Generator[Any, None, T]) -> Generator[Any, None, T]:

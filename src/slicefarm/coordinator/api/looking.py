@@ -192,7 +192,8 @@ class Looking:
 
     async def _zarr(self, guide: _Guide, key: str, shared: Shared) -> web.Response:
         if not is_chunk(key):
-            return web.Response(body=msgspec.json.encode(guide.shaped.document(key, shared.grey)))
+            document = msgspec.json.encode(guide.shaped.document(key, shared.grey))
+            return web.Response(body=document, content_type="application/octet-stream")
         volume, box, chunk = guide.shaped.chunk(key)
         name = guide.scan if volume is None else volume_name(guide.scan, volume)
         look = Look(name, guide.scan_id, shared.grey, shared.expires_at, box, chunk)

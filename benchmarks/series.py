@@ -2,6 +2,7 @@
 
 python -m benchmarks.series --seconds 300 --fps 3200 --kill leader
 python -m benchmarks.series --rows 500 --columns 1000 --window 300 --stride 900 --fps 1000 --batch 1 --workers 22
+python -m benchmarks.series --seconds 180 --readers-per-s inf --read --second-fps 800 --scan-every-s 5 --kill store
 """
 
 import argparse
@@ -14,8 +15,8 @@ import random
 import signal
 import tempfile
 import time
-from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -40,7 +41,7 @@ from slicefarm.net.pool import Pool
 from slicefarm.net.tasks import all_of
 from slicefarm.sources.synthetic import SyntheticScan, as_series, synthetic_settings
 
-_TIMED_A_SECOND, _CHECKED_ROWS, _LANES = 20, 8, 128
+_CHECKED_ROWS, _LANES, _MOST_READERS = 8, 128, 1024
 _MOST_TURNS, _TURNS_BYTES, _MOST_ROWS = 37, 1e7, 19
 """The frames repeat after some turns, and a frame's rows repeat too. Rows are packed one by one, so that saves none."""
 
@@ -62,6 +63,10 @@ class Trial:
     worker_cores: int = flag(1, "of each")
     stores: int = flag(3, "processes")
     kill: str | None = flag(None, "worker, store or leader: it is killed after a third of the series", str)
+    readers_per_s: float = flag(20.0, "so many volumes a second are awaited, and so timed. With inf, each is")
+    read: bool = flag(False, "a reader then fetches a slice of its volume")
+    second_fps: float | None = flag(None, "of a second series beside it, with the same frames and readers", float)
+    scan_every_s: float | None = flag(None, "an ordinary scan of two seconds begins beside it so often", float)
     checked: int = flag(20, "volumes whose digests are compared with the engine's own")
     stated: bool = flag(False, "state ample capacities, in place of measuring them")
     data_in: Path = flag(Path("/dev/shm"), "where the cluster keeps its data", Path)
@@ -98,6 +103,10 @@ class Figures(msgspec.Struct, kw_only=True):
     ledger_mb: list[int]
     counters: dict[str, int]
     wrong_slices: list[str]
+    reads_s: dict[str, float] | None = None
+    """From when a reader is told that its volume is final until it has a slice."""
+    second_tails_s: dict[str, float] | None = None
+    scan_tails_s: dict[str, float] | None = None
 
 
 _Frames = dict[FrameKind, NDArray[Any]]
@@ -174,8 +183,11 @@ async def _watch(trial: Trial, cluster: Path, frames_in: Path, start_at: float) 
     async def time_volume(number: int) -> None:
         await asyncio.sleep((due_at := start_at + windowing.projections_of(number)[-1] / trial.fps) - time.time())
         async with waiting:
-            await client.wait(volume_name(trial.name, number))
-        ends.append((time.time() - due_at, time.time()))
+            await client.wait(name := volume_name(trial.name, number))
+            ends.append(((final_at := time.time()) - due_at, final_at))
+            if trial.read:
+                await client.slice(name, number % trial.settings.slices)
+                reads_s.append(time.time() - final_at)
 
     async def kill() -> None:
         name = (await client.cluster()).leader if trial.kill == "leader" else f"{trial.kill}-0"
@@ -202,23 +214,58 @@ async def _watch(trial: Trial, cluster: Path, frames_in: Path, start_at: float) 
             role: round((cpu_s - before[role]) / trial.seconds, 2) for role, cpu_s in nodes.cpu_s().items()
         }
 
-    waiting = asyncio.Semaphore(64)
+    waiting, reads_s = asyncio.Semaphore(_MOST_READERS), list[float]()
     async with AsyncClient.from_file(cluster) as client:
         await client.open(trial.name, trial.settings)  # The senders may be later.
-        timed = random.sample(range(windowing.count), min(windowing.count, int(_TIMED_A_SECOND * trial.seconds)))
+        timed = random.sample(range(windowing.count), int(min(windowing.count, trial.readers_per_s * trial.seconds)))
         await asyncio.gather(weigh(), *map(time_volume, timed), *([kill()] if trial.kill else []))
         status, took_s = await client.wait(trial.name), time.time() - start_at
         assert status.final_volumes == windowing.count
         seen["counters"] = {name: count for name, count in (await client.cluster()).counters.items() if count}
         seen["wrong_slices"] = await _wrong_slices(client, trial, _frames(frames_in))
-    tails_s = np.percentile([tail_s for tail_s, _ in ends], [50, 99, 100]).round(2).tolist()
     slow_until_s = max((at - killed_at for tail_s, at in ends if tail_s > 2), default=0)
     return seen | {
         "volumes_per_s": round(windowing.count / took_s, 1),
         "slices_per_s": round(status.final_slices / took_s),
-        "tails_s": dict(zip(("median", "p99", "worst"), tails_s, strict=True)),
+        "tails_s": _spread([tail_s for tail_s, _ in ends]),
+        "reads_s": _spread(reads_s) if reads_s else None,
         "slow_until_s": round(slow_until_s, 1) if trial.kill else None,
     }
+
+
+def _spread(times_s: list[float]) -> dict[str, float]:
+    return dict(zip(("median", "p99", "worst"), np.percentile(times_s, [50, 99, 100]).round(2).tolist(), strict=True))
+
+
+async def _scan_beside(trial: Trial, cluster: Path, start_at: float) -> tuple[dict[str, float], list[str]]:
+    """The scans' tails, and the names of any with a wrong slice."""
+    assert trial.scan_every_s
+    source = SyntheticScan(settings := synthetic_settings(32, 128, 200, flats=4, darks=2, fps=100))
+    frames = [
+        (kind, index, frame)
+        for kind in FRAME_KINDS
+        for index, frame in enumerate(source.read_band(kind, range(settings.count(kind)), range(settings.rows)))
+    ]
+    with engine.Threads(1) as threads:
+        right, wrong = dict(enumerate(map(slice_digest, engine.reconstruct(settings, source.read_band, threads)))), []
+
+    async def put(name: str, due_at: float, kind: FrameKind, index: int, frame: NDArray[Any]) -> None:
+        await asyncio.sleep(due_at - time.time())
+        await client.put_frame(name, kind, index, frame)
+
+    async def take(number: int, at: float) -> float:
+        await asyncio.sleep(at - time.time())
+        await client.open(name := f"{trial.name}-scan-{number}", settings)
+        await all_of(put(name, at + place / settings.fps, *each) for place, each in enumerate(frames))
+        await client.wait(name)
+        tail_s = time.time() - at - (len(frames) - 1) / settings.fps
+        if {each.row: each.digest for each in await client.publications(name)} != right:
+            wrong.append(name)
+        return tail_s
+
+    async with AsyncClient.from_file(cluster) as client:
+        starts = enumerate(start_at + np.arange(0, trial.seconds, trial.scan_every_s))
+        return _spread(await asyncio.gather(*(take(*each) for each in starts))), wrong
 
 
 async def _wrong_slices(client: AsyncClient, trial: Trial, frames: _Frames) -> list[str]:
@@ -276,10 +323,24 @@ def cluster_and_frames(trial: Trial) -> Iterator[tuple[Path, Path]]:
 
 
 def play(trial: Trial, cluster: Path, frames_in: Path) -> Figures:
-    shared = trial, cluster, frames_in, time.time() + 4
-    jobs: list[Any] = [functools.partial(send_share, *shared, share) for share in range(trial.senders)]
-    seen, *sent = run_in_children([functools.partial(watch_alone, *shared), *jobs])
-    return figures_of(trial, seen, sent)
+    places = cluster, frames_in, (start_at := time.time() + 4)
+    jobs: dict[object, Callable[[], Any]] = {"seen": functools.partial(watch_alone, trial, *places)}
+    jobs |= {share: functools.partial(send_share, trial, *places, share) for share in range(trial.senders)}
+    if trial.second_fps:
+        second = replace(trial, name=f"{trial.name}-2", fps=trial.second_fps, declared_fps=None, senders=1, kill=None)
+        jobs["second"] = functools.partial(watch_alone, second, *places)
+        jobs["its sender"] = functools.partial(send_share, second, *places, 0)
+    if trial.scan_every_s:
+        jobs["scans"] = lambda: run_loop(_scan_beside(trial, cluster, start_at))
+    outcomes = dict(zip(jobs, run_in_children(list(jobs.values())), strict=True))
+    figures = figures_of(trial, outcomes["seen"], [outcomes[share] for share in range(trial.senders)])
+    if trial.second_fps:
+        figures.second_tails_s = outcomes["second"]["tails_s"]
+        figures.wrong_slices += outcomes["second"]["wrong_slices"]
+    if trial.scan_every_s:
+        figures.scan_tails_s, wrong = outcomes["scans"]
+        figures.wrong_slices += wrong
+    return figures
 
 
 def measure(flags: argparse.Namespace) -> Figures:

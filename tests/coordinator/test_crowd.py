@@ -36,3 +36,38 @@ def test_a_crowd_reports_less_often_out_of_step_and_twice_before_it_is_given_up_
 def test_a_crowd_reports_less_often_out_of_step_and_twice_within_a_lease():
     holds = holds_s(Stage(workers=2000))
     assert 2 * HEARTBEAT_S < min(holds) < max(holds) < LEASE_S / 2
+
+
+def resting_crowd():
+    stage = Stage(workers=1000)
+    stage.farm.fleet.leaders_summon = True
+    stage.wait(0.2)
+    return stage, stage.farm.fleet
+
+
+def test_an_idle_crowd_hardly_speaks_and_a_loss_among_it_still_shows_within_4_s():
+    stage, fleet = resting_crowd()
+    assert min(holds_s(stage)) > 2
+    for worker in fleet.workers.values():
+        assert fleet.hold_of(worker) + 1 < worker.lost_s - worker.heard_s < 3.6
+
+
+@pytest.mark.parametrize("idle_s", [0, 1, 2])
+def test_rows_that_go_to_a_dead_idle_worker_stay_there_for_no_longer_than_a_lease(idle_s):
+    stage, fleet = resting_crowd()
+    holds_s(stage)
+    fleet.time_passed(idle_s)
+    (worker := next(iter(fleet.workers.values()))).leases[Task("a", 0, 1)] = None
+    for _ in range(round(max(LEASE_S - idle_s, 1.1) / 0.1) + 2):
+        fleet.time_passed(0.1)
+    assert not fleet.is_healthy(worker)
+
+
+def test_between_rounds_only_the_rows_of_a_lost_worker_are_dealt():
+    stage = Stage(workers=64)
+    farm, _ = stage.farm, stage.accept("g/a", kestrel())
+    farm.accepting.grant = lambda: rounds.append(farm.fleet.now_s)
+    rounds, began_s = [], farm.fleet.now_s
+    for _ in range(10):
+        farm.time_passed(0.4, is_round=False)
+    assert rounds == [pytest.approx(began_s + 2.8)]

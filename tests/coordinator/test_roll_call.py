@@ -60,7 +60,7 @@ async def test_a_standby_whose_certificate_has_expired_could_not_lead(monkeypatc
 async def test_a_leader_whose_certificate_has_expired_steps_down_only_for_a_sound_standby(could_lead, steps_down):
     farm, ticks = Stage().farm, asyncio.Queue()
     farm.roll_called(RollCall("leader", could_lead))
-    farm.time_passed = ticks.put_nowait
+    farm.time_passed = lambda *event: ticks.put_nowait(event)
     clock = asyncio.create_task(
         Term(farm, SimpleNamespace(probably_leads=True, take_appeal=lambda: None), None, None, 0).keep_time()
     )

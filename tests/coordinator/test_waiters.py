@@ -47,3 +47,16 @@ async def test_news_reaches_all_who_wait_for_it_and_nobody_else():
     waiters.wake_all()
     await other
     assert woken == ["row", "row", "other"]
+
+
+async def test_a_crowd_that_calls_at_once_is_heard_in_order_and_other_work_gets_in_between():
+    async def call(name):
+        await waiters.take_turn()
+        heard.append(name)
+
+    waiters, heard = Waiters(), []
+    tasks = [asyncio.create_task(call(name)) for name in CROWD]
+    await asyncio.sleep(0)
+    assert heard == CROWD[:TOPICS_A_TURN]
+    await asyncio.gather(*tasks)
+    assert heard == CROWD

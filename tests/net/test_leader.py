@@ -9,7 +9,7 @@ from slicefarm.model.config import Node
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.net.calls import node_session, open_session, pool_of
 from slicefarm.net.leader import LeaderClient
-from slicefarm.net.rpc import RPC_PATH, serve_rpc
+from slicefarm.net.rpc import RPC_PATH, Audience, serve_rpc
 from tests.coordinator.stage import config
 from tests.net.listener import Listener
 
@@ -17,11 +17,12 @@ from tests.net.listener import Listener
 class Coordinator:
     def __init__(self, answer):
         self.connections = self.calls = 0
+        self.audience = Audience()
         self._answer, self.server = answer, Listener(web.get(RPC_PATH, self._serve))
 
     async def _serve(self, request):
         self.connections += 1
-        return await serve_rpc(request, self._count)
+        return await serve_rpc(request, self._count, self.audience)
 
     async def _count(self, *_):
         self.calls += 1
@@ -57,6 +58,18 @@ async def test_a_paused_leaders_successor_is_found_and_then_asked_first():
     async with line_to(paused, successor) as leader:
         assert [await leader.call("/workers", None, str) for _ in range(3)] == ["heard"] * 3
     assert (paused.calls, successor.calls) == (1, 3)
+
+
+async def test_a_new_leaders_summons_ends_the_wait_for_the_last_one():
+    paused, successor = Coordinator(asyncio.Future), Coordinator(lambda: asyncio.sleep(0, "heard"))
+    async with line_to(paused, successor) as leader:
+        await leader._connections[1].call("/greeting", None, str, 30)
+        leader.hold_s = 3600
+        asking = asyncio.create_task(leader.call("/workers", None, str))
+        while not paused.calls:
+            await asyncio.sleep(0.01)
+        successor.audience.summon()
+        assert await asyncio.wait_for(asking, 60) == "heard"
 
 
 async def test_a_connection_that_swallows_calls_is_replaced(monkeypatch):

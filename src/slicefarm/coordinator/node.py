@@ -46,7 +46,7 @@ from slicefarm.net.bodies import MAX_JSON_BYTES, Bodies
 from slicefarm.net.calls import handshake_of, node_session
 from slicefarm.net.following import keep_one_for_each, keep_up_with
 from slicefarm.net.loops import run_together, wait_until_set
-from slicefarm.net.rpc import RPC_PATH, serve_rpc
+from slicefarm.net.rpc import RPC_PATH, Audience, serve_rpc
 from slicefarm.net.server import ROLE, decode, health_route
 from slicefarm.net.turns import Turns
 
@@ -94,7 +94,7 @@ class _Coordinator:
         self._roll_caller = RollCaller(
             config, name, session, lambda: self._standby.heard_at, self._is_prepared, lambda: ledger.disk_hangs
         )
-        self._appellant = Appellant(name, ledger)
+        self._appellant, self._audience = Appellant(name, ledger), Audience()
         self.fence: Fence | None = None
         """From the moment that it has won, while the term begins only once the catalog is loaded."""
         self._term: Term | None = None
@@ -165,6 +165,8 @@ class _Coordinator:
         farm.version_reached(handshake_of(self._session).version)
         farm.roll_called(self._roll_caller.latest)
         self._term, members = term, farm.fleet.members
+        if farm.fleet.leaders_summon:
+            self._audience.summon()
 
         def archiving() -> list[str]:
             return members.in_zone("tier") if self._config.archive_dir else []
@@ -245,7 +247,7 @@ class _Coordinator:
         return self._term
 
     async def _serve_node(self, request: web.Request) -> web.StreamResponse:
-        return await serve_rpc(request, functools.partial(self._answer_node, request[ROLE], object()))
+        return await serve_rpc(request, functools.partial(self._answer_node, request[ROLE], object()), self._audience)
 
     async def _answer_node(self, caller: Role, connection: object, path: str, message: msgspec.Raw) -> object:
         require_call(caller, path)
@@ -256,4 +258,6 @@ class _Coordinator:
             raise unavailable("This coordinator does not lead.")
         kind, hear = internal.CALLS[path]
         with term.promptness.answering(caller):
+            if caller == "worker":
+                await term.take_turn()
             return await hear(term, decode(message, kind))

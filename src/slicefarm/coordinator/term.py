@@ -36,6 +36,7 @@ from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.events import EVENTS_PREFIX
 from slicefarm.model.looking import LEASE_S
+from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import STALLED_PREFIX, ScanKeys
 from slicefarm.model.segments import is_inner
@@ -48,6 +49,7 @@ log = logging.getLogger(__name__)
 _TICK_HOLDS = 0.4
 """A tick's work grows with the workers, and so does the hold."""
 _LONGEST_DELAY_S = 0.2
+_ROUND_FACTOR, _LONGEST_ROUND_S = 4, 2.0
 _BEAT_S = 0.2
 _LEAST_WRITE_GAP_S = 0.003
 _GAP_S_A_POLL, _LONGEST_POLL_GAP_S = 0.01, 0.025
@@ -73,6 +75,11 @@ class IsolatedError(DeposedError):
         self.successor = successor
 
 
+def _round_s(hold_s: float, took_s: float) -> float:
+    """From one round of scheduling to the next. A crowd reports only once a hold, and must get most of the time."""
+    return 0 if hold_s <= HEARTBEAT_S else max(hold_s - HEARTBEAT_S, min(_ROUND_FACTOR * took_s, _LONGEST_ROUND_S))
+
+
 class Term:
     def __init__(self, farm: Farm, fence: Fence, ledger: Ledger, stores: Stores, loaded_at: float) -> None:
         """`loaded_at` is when the reading of the catalog began, which was the first look for every scan's frames."""
@@ -83,13 +90,15 @@ class Term:
         self.archive_timer, self._complaints = ArchiveTimer(farm.fleet, stores), Complaints(log)
         self.series, self._over = SeriesShell(self), False
         farm.took_over(time.time())
-        self._clock_read_at, self.promptness = time.monotonic(), Promptness(time.monotonic)
+        self._clock_read_at = time.monotonic()
+        self.promptness = Promptness(time.monotonic, lambda: farm.fleet.idle_hold_s)
         self._write_due = asyncio.Event()
         self._change_due = asyncio.Event()
         self._settling = 0
         self._next_write = asyncio.Event()
         self._being_written: Sequence[Write] = []
         self._waiters, self._last_event = Waiters(), 0
+        self.take_turn = self._waiters.take_turn
         self.began_at, self.viewed_at = loaded_at, dict[str, float]()
         """When a store was last told that each scan is there, for its viewers."""
         self._sought: set[str] = set()
@@ -342,13 +351,15 @@ class Term:
 
     async def keep_time(self) -> None:
         """The farm's clock stands while this process is paused or cut off, so that it blames nobody for that."""
-        fleet, last = self.farm.fleet, time.monotonic()
+        fleet, last, round_at = self.farm.fleet, time.monotonic(), 0.0
         while True:
             await asyncio.sleep(tick_s := _TICK_HOLDS * fleet.hold_s)
             elapsed_s, last = time.monotonic() - last, time.monotonic()
             self.read_clock()
             if self.fence.probably_leads:
-                self.farm.time_passed(min(elapsed_s, tick_s + _LONGEST_DELAY_S))
+                self.farm.time_passed(min(elapsed_s, tick_s + _LONGEST_DELAY_S), is_round := last >= round_at)
+                if is_round:
+                    round_at = last + _round_s(fleet.hold_s, time.monotonic() - last)
                 self.act()
             if elapsed_s > tick_s + _LONGEST_DELAY_S or not self.fence.probably_leads:
                 self.promptness.stalled()

@@ -24,6 +24,14 @@ class Waiters:
         bell = self._bells.setdefault(topic, Bell())
         await bell.wait(timeout_s)
 
+    async def take_turn(self) -> None:
+        """For a worker's call. After a stall a crowd has called, and stores and the ledger must not wait for it all."""
+        if self._rung < TOPICS_A_TURN:
+            self._count()
+        else:
+            self._to_ring.append(bell := Bell())
+            await bell.wait()
+
     def wake(self, topic: Topic) -> None:
         if bell := self._bells.get(topic):
             self._to_ring.append(bell)
@@ -35,10 +43,13 @@ class Waiters:
 
     def _ring(self) -> None:
         while self._to_ring and self._rung < TOPICS_A_TURN:
-            if not self._rung:
-                asyncio.get_running_loop().call_soon(self._begin_turn)
-            self._rung += 1
+            self._count()
             self._to_ring.popleft().ring()
+
+    def _count(self) -> None:
+        if not self._rung:
+            asyncio.get_running_loop().call_soon(self._begin_turn)
+        self._rung += 1
 
     def _begin_turn(self) -> None:
         self._rung = 0

@@ -10,9 +10,10 @@ import aiohttp
 from slicefarm.model.changes import Changes
 from slicefarm.model.config import ClusterConfig, Placement
 from slicefarm.model.errors import Problem
-from slicefarm.model.messages import HEARTBEAT_S
+from slicefarm.model.messages import BUSY_HOLD_S, HEARTBEAT_S
 from slicefarm.model.roles import GREETING
 from slicefarm.net.greeter import GREETING_S, PADDING, Greeter
+from slicefarm.net.loops import Bell
 from slicefarm.net.rpc import RpcConnection
 
 T = TypeVar("T")
@@ -32,6 +33,8 @@ class LeaderClient:
         self._session, self._config, self._seen_from = session, config, seen_from
         self._opened: dict[str, RpcConnection] = {}
         self._names: dict[RpcConnection, str] = {}
+        self._calls: set[Bell] = set()
+        """One for each that is under way."""
         self._follow()
         self.greeter = Greeter(self._names.values(), self._greet)
         self._leader = self._connections[0]
@@ -47,23 +50,32 @@ class LeaderClient:
         self._opened = {url: RpcConnection(self._session, url, _SILENCE_S) for url in urls} | self._opened
         self._names |= {self._opened[url]: name for url, name in urls.items()}
         self._connections = [self._opened[url] for url in urls]
+        for connection in self._connections:
+            connection.on_summons = self._ask_all
+
+    def _ask_all(self) -> None:
+        for bell in self._calls:
+            bell.ring()
 
     async def call(self, path: str, message: object, answer: type[T]) -> T:
         """Keeps asking until a coordinator answers. The last leader gets a head start, and then the others are asked.
 
+        A new leader summons its callers, which ends that head start.
         A leader that is only slow is not asked again, so waiting for it makes no more work for it. A coordinator with
         another secret counts as down. Only if all have one, and none ever let this node in, is that raised.
         """
         attempts, asked = dict[RpcConnection, asyncio.Task[T]](), [self._leader]
-        done, patience_s = set[asyncio.Task[T]](), self.hold_s + _HEAD_START_BEYOND_HOLD_S
+        self._calls.add(bell := Bell())
         try:
-            while not done:
+            while not (done := [attempt for attempt in attempts.values() if attempt.done()]):
                 for new in (connection for connection in asked if connection not in attempts):
-                    attempts[new] = asyncio.create_task(self._keep_asking(new, path, message, answer))
-                done, _ = await asyncio.wait(attempts.values(), timeout=patience_s, return_when=asyncio.FIRST_COMPLETED)
+                    attempts[new] = asyncio.create_task(self._keep_asking(new, path, message, answer, bell))
+                    attempts[new].add_done_callback(lambda _: bell.ring())
+                await bell.wait(self.hold_s + _HEAD_START_BEYOND_HOLD_S)
                 asked = self._connections
-            return done.pop().result()
+            return done[0].result()
         finally:
+            self._calls.remove(bell)
             for attempt in attempts.values():
                 attempt.cancel()
 
@@ -86,7 +98,9 @@ class LeaderClient:
                 if not self._was_let_in:  # This node's file may lack the coordinator that leads.
                     self._config.membership.change(changes)
 
-    async def _keep_asking(self, connection: RpcConnection, path: str, message: object, answer: type[T]) -> T:
+    async def _keep_asking(
+        self, connection: RpcConnection, path: str, message: object, answer: type[T], bell: Bell
+    ) -> T:
         failures = 0
         while True:
             try:
@@ -99,7 +113,7 @@ class LeaderClient:
                 failures += 1
                 if failures % _COMPLAIN_EVERY == 0:
                     log.warning("Still looking for the leading coordinator. %s", problem)
-                await asyncio.sleep(self.hold_s * _RETRY_AFTER_HOLDS * random.uniform(0.5, 1.5))
+                await bell.wait(min(self.hold_s, BUSY_HOLD_S) * _RETRY_AFTER_HOLDS * random.uniform(0.5, 1.5))
             else:
                 if connection is not self._leader:
                     self.greeter.doubt(self._names[self._leader])

@@ -33,6 +33,8 @@ Answerer = Callable[[str, msgspec.Raw], Awaitable[object]]
 RPC_PATH = "/rpc"
 """Its last part is also the name under which `model.roles` grants these calls."""
 _NUMBER_BYTES = 8
+_SUMMONS = b"\xff" * _NUMBER_BYTES
+"""No call has this number."""
 _MAX_CALL_BYTES, _USUAL_CALL_BYTES = 16_000_000, 500_000
 _OPEN_WITHIN_S = 2.0
 _UNACKNOWLEDGED_MS = 1500
@@ -61,7 +63,15 @@ def take_call(waiting: list[T]) -> list[T]:
     return taken
 
 
-async def serve_rpc(request: web.Request, answer: Answerer) -> web.StreamResponse:
+class Audience(set[WebSocket]):
+    """The callers that a server can summon."""
+
+    def summon(self) -> None:
+        for websocket in self:
+            websocket.send(_SUMMONS)
+
+
+async def serve_rpc(request: web.Request, answer: Answerer, audience: Audience | None = None) -> web.StreamResponse:
     """Answers calls until the caller leaves."""
     assert isinstance(request, Request)
     replying: dict[bytes, asyncio.Task[None]] = {}
@@ -83,7 +93,11 @@ async def serve_rpc(request: web.Request, answer: Answerer) -> web.StreamRespons
         raise invalid("Nodes call each other over a WebSocket. Does a proxy pass none on?")
     await (response := Streamed(status=101, headers=agreeing)).prepare(request)
     response.force_close()
-    with _ending_when_cut_off(request.connection, False, _IDLE_S, _MAX_CALL_BYTES) as websocket:
+    with contextlib.ExitStack() as stack:
+        websocket = stack.enter_context(_ending_when_cut_off(request.connection, False, _IDLE_S, _MAX_CALL_BYTES))
+        if audience is not None:
+            audience.add(websocket)
+            stack.callback(audience.remove, websocket)
         async with asyncio.TaskGroup() as tasks:
             with contextlib.suppress(ConnectionError):
                 while True:
@@ -103,6 +117,7 @@ class RpcConnection:
     def __init__(self, session: aiohttp.ClientSession, url: str, silence_s: float | None = None) -> None:
         self._session, self._url, self._silence_s = session, url, silence_s
         self._numbers = itertools.count()
+        self.on_summons: Callable[[], None] = lambda: None
         self._unsent: dict[bytes, bytes] = {}
         """The calls that wait for the connection."""
         self._waiting: dict[bytes, asyncio.Future[Bytes | Problem]] = {}
@@ -165,7 +180,9 @@ class RpcConnection:
             self._unsent.clear()
 
     def _settle(self, number: bytes, reply: Bytes | Problem) -> None:
-        if (outcome := self._waiting.get(number)) and not outcome.done():
+        if number == _SUMMONS:
+            self.on_summons()
+        elif (outcome := self._waiting.get(number)) and not outcome.done():
             outcome.set_result(reply)
 
 

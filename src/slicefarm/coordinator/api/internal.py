@@ -1,12 +1,14 @@
 """What the leading coordinator answers to stores and workers."""
 
 import itertools
+import time
 from collections.abc import Awaitable, Callable
 from typing import Any
 
 from slicefarm.coordinator.api.looking import locate
 from slicefarm.coordinator.term import Term
 from slicefarm.model.looking import Locate
+from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.probes import Probed
 from slicefarm.model.messages.stores import StoreOrders, StoreReport
 from slicefarm.model.messages.work import Preview, Result, Searched
@@ -16,6 +18,8 @@ from slicefarm.model.segments import outer_id
 
 _LOADING_WAITS, _LOADING_WAIT_S = 40, 0.025
 """For the segments of volumes that a worker has from the last leader. Orders without them would end its sums."""
+_TOGETHER_S = 0.05
+"""A crowd's holds end together so often. Waking the leader for each would cost more than answering it."""
 
 
 async def hear_store(term: Term, report: StoreReport) -> StoreOrders:
@@ -33,7 +37,8 @@ async def hear_worker(term: Term, report: WorkerReport) -> object:
         await term.changed(report.boot, _LOADING_WAIT_S)
     worker = term.farm.worker_reported(report)
     if not worker.has_news:
-        await term.changed(report.boot, term.farm.fleet.hold_of(worker))
+        hold_s = min(worker.hold_s, term.farm.fleet.hold_of(worker))
+        await term.changed(report.boot, max(HEARTBEAT_S, hold_s - (time.monotonic() + hold_s) % _TOGETHER_S))
     return term.packer.pack(term.farm.orders_for(worker), term.farm.catalog.leasable)
 
 

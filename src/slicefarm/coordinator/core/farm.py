@@ -63,7 +63,7 @@ from slicefarm.model.messages.stores import StoreOrders, StoreReport
 from slicefarm.model.messages.workers import WorkerOrders, WorkerReport
 from slicefarm.model.records import Header
 from slicefarm.model.segments import outer_id
-from slicefarm.model.versions import ACCOUNTS
+from slicefarm.model.versions import ACCOUNTS, SUMMONSES
 
 _CLOCKS_READ = 8
 """The next leader must hear of one of them."""
@@ -185,8 +185,11 @@ class Farm:
 
     def version_reached(self, version: int) -> None:
         self._catalog.service.is_running = version >= ACCOUNTS
+        self.fleet.leaders_summon = version >= SUMMONSES
 
-    def time_passed(self, elapsed_s: float) -> None:
+    def time_passed(self, elapsed_s: float, is_round: bool = True) -> None:
+        """Rows are dealt only in a round of scheduling, or if some have just lost their worker."""
+        expired = self.counters["expired_leases"]
         held_up = any(scan.reads_archive or scan.blocked for scan in self.catalog.open.values())
         self.audits.survey_due |= self.fleet.time_passed(elapsed_s, held_up)
         self._silences.time_passed()
@@ -208,7 +211,8 @@ class Farm:
                 self.headway.time_passed()
         if self.staffing.may_lease:
             self.placing.time_passed()
-            self.accepting.grant()
+            if is_round or self.counters["expired_leases"] > expired:
+                self.accepting.grant()
         if self.notes.errors > self._errors_logged:
             self._errors_logged = self.notes.errors
             self.logbook.add("scheduling_errors", self.roll_call.caller or "the leader")
@@ -354,7 +358,7 @@ class Farm:
         homes = {(scan_id := outer_id(news.scan_id)): self.fleet.homes.get(scan_id, []) for news in orders.scans}
         members = self.fleet.members.news_for(worker.report.members)
         gone, trials = self.kept.gone(worker), self._trials.orders
-        avoided = self._stores_to_avoid()
+        avoided, worker.hold_s = self._stores_to_avoid(), orders.hold_s
         return replace(orders, stores_down=avoided, homes=homes, members=members, gone=gone, trials=trials)
 
     def _stores_to_avoid(self) -> list[str]:

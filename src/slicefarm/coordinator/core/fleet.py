@@ -19,7 +19,7 @@ from slicefarm.model.api import LeaseStatus, StoreStatus, WorkerStatus
 from slicefarm.model.changes import Changes, digest_of_places
 from slicefarm.model.config import ClusterConfig, StoreNode
 from slicefarm.model.membership import Membership
-from slicefarm.model.messages import HEARTBEAT_S
+from slicefarm.model.messages import BUSY_HOLD_S, HEARTBEAT_S
 from slicefarm.model.messages.probes import LinkProbe
 from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.messages.work import Progress, Task
@@ -40,8 +40,10 @@ STORE_LOST_S = 3.0
 """After this long its copies of running scans are made again elsewhere. Others wait for `repair_after_s`."""
 _FORGET_WORKER_S = 120.0
 _BUSY_REPORTS_PER_S, _IDLE_REPORTS_PER_S = 400, 100
-_LONGEST_HOLD_S, _LONGEST_IDLE_HOLD_S = 1.0, 1.2
-"""In a crowd, reports are held for longer, but well inside a lease. News ends a hold at once."""
+_IDLE_HOLD_S, _RESTING_HOLD_S = 1.2, 2.4
+"""In a crowd, reports are held for longer. The second needs leaders that summon. News ends a hold at once."""
+_OVERDUE_S = 1.1
+"""An idle worker is missed so long after its hold, if that is later than a lease. Health must show it within 4 s."""
 _CROWDING_S, _FEW_BYTES, _LEAST_CROWDING = 0.8, 4e6, 1.1
 _LAGGING_CROWDING = 10.0
 _PAUSES_FADE_S = 15.0
@@ -109,6 +111,8 @@ class Worker:
     """It said that it was leaving, or another has started under its name since it last reported."""
     late_for_s: float = 0
     """It was found far too slow, and for so much longer gets rows only if no other can take them."""
+    hold_s: float = math.inf
+    """As its last orders had it. After a longer one it would look for another leader."""
     due_s: float = 0
     is_silent: bool = False
     """When its next report should come, and whether that is overdue. It then gets rows only if no other can."""
@@ -219,7 +223,8 @@ class Fleet:
         """The stores at which other stores' transfers keep being outrun, each with one of those. Readers avoid them."""
         self.crowding: dict[str, float] = {}
         """As in `WorkerOrders`."""
-        self.hold_s = self._idle_hold_s = HEARTBEAT_S
+        self.hold_s = self.idle_hold_s = HEARTBEAT_S
+        self.leaders_summon = False
         self.usual_pause_s = 0.0
         self.windows: dict[str, Windows] = {}
         """By the scan's id."""
@@ -277,7 +282,7 @@ class Fleet:
         if self.now_s <= worker.lost_s:
             worker.paused_s = max(worker.paused_s, self.now_s - worker.due_s)
         worker.due_s, worker.is_silent = self.now_s + self.hold_of(worker), False
-        worker.lost_s = self.now_s + LEASE_S
+        worker.lost_s = max(self.now_s + LEASE_S, worker.due_s + _OVERDUE_S)
         return worker
 
     def store_reported(self, report: StoreReport) -> bool:
@@ -302,6 +307,8 @@ class Fleet:
         usual_s = min(self.now_s, statistics.median_high([w.due_s for w in self.healthy_workers()] or [math.inf]))
         for worker in self.workers.values():
             worker.is_silent = usual_s > worker.due_s + LATENCY_S
+            if worker.leases and worker.lost_s > worker.heard_s + LEASE_S:  # It was woken for them, if it lives.
+                worker.lost_s = max(worker.heard_s + LEASE_S, min(worker.lost_s, self.now_s + _OVERDUE_S))
             worker.paused_s *= math.exp(-elapsed_s / _PAUSES_FADE_S)
         self.usual_pause_s = statistics.median_low([worker.paused_s for worker in self.healthy_workers()] or [0])
         self.stores_down = [name for name, store in self.stores.items() if self.now_s - store.heard_s > STORE_DOWN_S]
@@ -309,8 +316,9 @@ class Fleet:
         self._judge_lagging()
         self._judge_crowding(elapsed_s)
         busy = sum([1 if worker.leases else 1 / 8 for worker in self.workers.values()])  # Each tick looks at them all.
-        self.hold_s = min(_LONGEST_HOLD_S, max(HEARTBEAT_S, busy / _BUSY_REPORTS_PER_S))
-        self._idle_hold_s = min(_LONGEST_IDLE_HOLD_S, max(self.hold_s, len(self.workers) / _IDLE_REPORTS_PER_S))
+        self.hold_s = min(BUSY_HOLD_S, max(HEARTBEAT_S, busy / _BUSY_REPORTS_PER_S))
+        resting_s = min(_RESTING_HOLD_S, len(self.workers) / _BUSY_REPORTS_PER_S) * self.leaders_summon
+        self.idle_hold_s = max(self.hold_s, min(_IDLE_HOLD_S, len(self.workers) / _IDLE_REPORTS_PER_S), resting_s)
         on_time = [worker.report for worker in self.healthy_workers() if not worker.late and worker.report.behind_link]
         troubled = held_up or any(not self.stores[name].lost for name in self.stores_down)
         able = (it.node.name for it in self.tier_in_use() if it.report and it.report.takes_writes and it.free_bytes > 0)
@@ -346,8 +354,8 @@ class Fleet:
     def hold_of(self, worker: Worker) -> float:
         """Workers of a crowd differ, or those that were woken together would keep reporting together."""
         share = zlib.crc32(worker.report.boot.encode()) / 2**32
-        hold_s = self.hold_s if worker.leases else self._idle_hold_s
-        return hold_s - share * (hold_s - HEARTBEAT_S) / 3
+        hold_s = self.hold_s if worker.leases else self.idle_hold_s
+        return hold_s - share * min(hold_s - HEARTBEAT_S, BUSY_HOLD_S) / 3
 
     def windows_of(self, scan: Scan, worker: Worker | None = None) -> Windows:
         """They do not bind a worker on the stores' side of the link. One that lags behind its team gets more."""

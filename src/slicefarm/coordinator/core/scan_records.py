@@ -11,6 +11,7 @@ from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.stored import room_for
 from slicefarm.coordinator.core.unsaved import Unsaved
 from slicefarm.model.api import Publication
+from slicefarm.model.blanks import blank_digest
 from slicefarm.model.engines import for_engine
 from slicefarm.model.errors import Problem
 from slicefarm.model.measured import as_measured
@@ -161,10 +162,24 @@ class ScanRecords(Queued):
             self.publications.append(Publication(record.seq, row, record.digest))
         else:
             super().remember(place, record)
-            if self.acquired.measured_angles and len(self.records) >= self.acquired.angles:
-                self._take_angles()
-            if not self.unsaved:
-                self._name_inputs()
+            self._frames_came()
+
+    def remember_new(self, frames: Mapping[int, Record]) -> None:
+        """By position. None is pending. A fast series has too many frames for a call of `remember` each."""
+        slots = list(self.declared.frame_slots())
+        blank = blank_digest((self.origin or self.declared).rows, self.declared.row_bytes)
+        self.records.update(zip(map(slots.__getitem__, frames), frames.values(), strict=True))
+        self.feed += frames.items()
+        self.blanks.update([position for position, record in frames.items() if record.digest == blank])
+        self.unsaved.strike(*frames)
+        self.compacted = False
+        self._frames_came()
+
+    def _frames_came(self) -> None:
+        if self.acquired.measured_angles and len(self.records) >= self.acquired.angles:
+            self._take_angles()
+        if not self.unsaved:
+            self._name_inputs()
 
     def _take_angles(self) -> None:
         """If all its projections have come."""
@@ -180,7 +195,7 @@ class ScanRecords(Queued):
         self.failures.verdict = None if self.header.ended else reason
 
     def _name_inputs(self) -> None:
-        self._inputs = inputs_digest(self.records[frame] for frame in self.declared.frame_slots())
+        self._inputs = inputs_digest(map(self.records.__getitem__, self.declared.frame_slots()))
 
     def borrow_frames(self, source: Self, lender: Queued | None = None) -> None:
         assert self.origin

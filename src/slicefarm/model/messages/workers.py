@@ -5,7 +5,7 @@ import math
 import msgspec
 
 from slicefarm.model.changes import Changes
-from slicefarm.model.messages import HEARTBEAT_S
+from slicefarm.model.messages import BUSY_HOLD_S, HEARTBEAT_S
 from slicefarm.model.messages.probes import LinkProbe
 from slicefarm.model.messages.work import Failure, Progress, Task
 from slicefarm.model.recipe import SOFTWARE, Origin
@@ -21,7 +21,7 @@ WINDOW_S = 0.35
 
 def results_gap_s(hold_s: float) -> float:
     """In a crowd, a worker lets its next results gather for this long."""
-    return hold_s - HEARTBEAT_S
+    return min(hold_s, BUSY_HOLD_S) - HEARTBEAT_S
 
 
 Cursor = tuple[str, int]

@@ -18,7 +18,8 @@ from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.roles import Role
 
 _UNANSWERED_S = 1.5
-"""Longer than any answer is held, and than a connection takes to be replaced."""
+"""Longer than a connection takes to be replaced, and than any answer is held but an idle crowd's."""
+_BEYOND_HOLD_S = 0.3
 _ASKS_WITHIN_S = 0.8
 """A node that is still waiting asks again so soon."""
 _PROMPT_FOR_S = 3.0
@@ -62,7 +63,8 @@ class Callers:
 class Promptness:
     """A leader's record of the waits that it has caused itself."""
 
-    def __init__(self, now_s: Callable[[], float]) -> None:
+    def __init__(self, now_s: Callable[[], float], idle_hold_s: Callable[[], float] = lambda: 0) -> None:
+        self._idle_hold_s = idle_hold_s
         self._now_s, self._stalled_s, self._failed_s = now_s, now_s(), dict[Role, float]()
         self._under_way = defaultdict[Role, dict[object, float]](dict)
 
@@ -79,13 +81,16 @@ class Promptness:
                 self._failed_s[role] = self._now_s()
             raise
         finally:
-            if self._now_s() - self._under_way[role].pop(call) > _UNANSWERED_S:
+            if self._now_s() - self._under_way[role].pop(call) > self._allowed_s(role):
                 self._failed_s[role] = self._now_s()
 
     def was_prompt(self, role: Role) -> bool:
         now_s, oldest_s = self._now_s(), next(iter(self._under_way[role].values()), math.inf)
         failed_s = max(self._stalled_s, self._failed_s.get(role, -math.inf))
-        return now_s - oldest_s <= _UNANSWERED_S and now_s - failed_s > _PROMPT_FOR_S
+        return now_s - oldest_s <= self._allowed_s(role) and now_s - failed_s > _PROMPT_FOR_S
+
+    def _allowed_s(self, role: Role) -> float:
+        return max(_UNANSWERED_S, self._idle_hold_s() + _BEYOND_HOLD_S) if role == "worker" else _UNANSWERED_S
 
 
 def reaches_more(appeal: Appeal, promptness: Promptness, fleet: Fleet) -> bool:

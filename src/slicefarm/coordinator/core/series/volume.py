@@ -167,19 +167,21 @@ class Volume(Scan):
         self.keepers |= keepers
         if not (lacked or has_moved):
             return False
-        own = list(slots())
+        own, found = list(slots()), dict[int, Record | None]()
         if self.origin and self.origin.missing_frames:
-            pairs = list(zip(own, self.source_slots(), strict=True))
+            sources = list(enumerate(self.source_slots()))
             for keeper in keepers:
-                self._take(keeper.records, pairs[:first] if keeper is references else pairs[first:])
+                some = sources[:first] if keeper is references else sources[first:]
+                found |= {at: keeper.records[there] for at, there in some if there in keeper.records}
         else:
-            self._take(references.records, ((own[at], own[at]) for at in self._to_look_up(range(first), has_moved)))
+            found = {at: references.records.get(own[at]) for at in self._to_look_up(range(first), has_moved)}
             for segment in (each for each in keepers if isinstance(each, Segment)):
                 start, shift = segment.extent.start, self.projections.start - first
                 there = range(max(start, self.projections.start), min(segment.extent.stop, self.projections.stop))
                 stop = start + segment.lacking.rfind(0, there.start - start, there.stop - start) + 1
                 wanted = self._to_look_up(range(there.start - shift, stop - shift), has_moved)
-                self._take(segment.records, ((own[at], f"projections/{at + shift}") for at in wanted))
+                found |= {at: segment.records.get(f"projections/{at + shift}") for at in wanted}
+        self._take(own, {at: record for at, record in found.items() if record is not None})
         if not (self.unsaved or self.inputs):
             self._name_inputs()
         return len(self.unsaved) < lacked
@@ -194,11 +196,14 @@ class Volume(Scan):
     def _to_look_up(self, positions: range, has_moved: bool) -> Iterable[int]:
         return positions if has_moved else filter(self.unsaved.lacking.__getitem__, positions)
 
-    def _take(self, records: Mapping[str, Record], slots: Iterable[tuple[str, str]]) -> None:
-        for here, there in slots:
-            if (record := records.get(there)) and record != self.records.get(here):
-                self.remember(here, record)
-                self._reads_archive |= not record.holders
+    def _take(self, slots: list[str], found: dict[int, Record]) -> None:
+        """Both are by position."""
+        self._reads_archive |= not all(record.holders for record in found.values())
+        for position in [position for position in found if not self.unsaved.lacking[position]]:
+            if (record := found.pop(position)) != self.records[slots[position]]:
+                self.remember(slots[position], record)
+        if found:
+            self.remember_new(found)
 
     def close(self) -> None:
         """Without its inputs, no result is published or blamed."""

@@ -290,6 +290,10 @@ def watch_alone(trial: Trial, cluster: Path, frames_in: Path, start_at: float) -
     return run_loop(_watch(trial, cluster, frames_in, start_at))
 
 
+def scan_beside(trial: Trial, cluster: Path, start_at: float) -> tuple[dict[str, float], list[str]]:
+    return run_loop(_scan_beside(trial, cluster, start_at))
+
+
 async def _until_measured(cluster: Path) -> None:
     async with AsyncClient.from_file(cluster) as client:
         while (await client.cluster()).measuring:
@@ -331,7 +335,7 @@ def play(trial: Trial, cluster: Path, frames_in: Path) -> Figures:
         jobs["second"] = functools.partial(watch_alone, second, *places)
         jobs["its sender"] = functools.partial(send_share, second, *places, 0)
     if trial.scan_every_s:
-        jobs["scans"] = lambda: run_loop(_scan_beside(trial, cluster, start_at))
+        jobs["scans"] = functools.partial(scan_beside, trial, cluster, start_at)
     outcomes = dict(zip(jobs, run_in_children(list(jobs.values())), strict=True))
     figures = figures_of(trial, outcomes["seen"], [outcomes[share] for share in range(trial.senders)])
     if trial.second_fps:

@@ -50,8 +50,8 @@ def judge(farm: Farm, leader: str) -> Health:
     cut_stores = _out_of_reach(needed, up.values())
     peers = up_tier.union(called.coordinators) - {leader}
     # Nobody has answered a worker before its first report, and that casts no doubt.
-    proofs = [*(it.answering for it in up.values()), *(it.answering or it.reaches for it in at_work)]
-    unproven = {name for name in peers if any(proof is not None and name not in proof for proof in proofs)}
+    proofs = {*(it.answering for it in up.values()), *(it.answering or it.reaches for it in at_work)}
+    unproven = peers - peers.intersection(*(proof for proof in proofs if proof is not None))
     unsound = unproven.union(troubled, *cut_stores.values())
     sound_machines = fleet.members.machines(name for name in tier if name not in unsound)
     silent = [name for name in in_use if name not in up]

@@ -176,7 +176,7 @@ class Farm:
             notes,
             self._unknown_stores,
         )
-        self.statuses = Statuses(catalog, self.admission, losses, self.staffing, self.upkeep, config, clock)
+        self.statuses = Statuses(catalog, self.admission, losses, self.staffing, self.upkeep, config, clock, fleet)
 
     def clock_advanced(self, by_s: float) -> None:
         """Unlike `time_passed`, this counts the time for which the leader was paused."""

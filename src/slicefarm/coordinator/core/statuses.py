@@ -2,12 +2,15 @@
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.admitting.admission import Admission
 from slicefarm.coordinator.core.catalog import Catalog
+from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.leases.pacing import BLOCKED
 from slicefarm.coordinator.core.leases.staffing import Staffing
 from slicefarm.coordinator.core.publishing import why_put_off
@@ -20,8 +23,15 @@ from slicefarm.coordinator.core.upkeep.events import Upkeep
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.model.api import WAITS_FOR_FRAMES, ScanStatus
 from slicefarm.model.config import ClusterConfig
+from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.records import Header
 from slicefarm.model.segments import outer_id
+
+
+class _Prospect(NamedTuple):
+    at_s: float
+    lack_of_workers: str | None
+    time_left_s: float | None
 
 
 @dataclass
@@ -33,6 +43,8 @@ class Statuses:
     _upkeep: Upkeep
     _config: ClusterConfig
     _unix_s: Callable[[], float]
+    _fleet: Fleet
+    _prospects: WeakKeyDictionary[Queued, _Prospect] = field(default_factory=WeakKeyDictionary)
 
     def of(self, scan: Stored, listing_frames: bool = True) -> ScanStatus:
         header = scan.series.header if isinstance(scan, Volume) else scan.header
@@ -41,7 +53,8 @@ class Statuses:
             status = self._losses.shown_in_volume(status, scan)
         if scan.header.phase != "active" or not isinstance(scan, Queued):
             return self._with_archive_trouble(status, scan.id)
-        if self._staffing.admitting and (lack := self._staffing.lack_of_workers(scan)):
+        _, lack, time_left_s = self._prospect(scan)
+        if lack:
             return replace(status, waiting_for_workers=True, warnings=[lack, *status.warnings])
         if isinstance(scan, Scan) and (rows := scan.put_off.keys() & scan.unpublished):
             return replace(status, warnings=[why_put_off(scan.put_off[min(rows)]), *status.warnings])
@@ -51,7 +64,17 @@ class Statuses:
         if is_waiting and scan.source and scan.source.state == "stalled":
             wait = f"{WAITS_FOR_FRAMES} {scan.source.name!r}, which has stalled. Resume, finish or cancel that."
             return replace(status, warnings=[wait, *status.warnings])
-        return replace(status, time_left_s=self._admission.time_left_s(scan, self._staffing.moving_scans()))
+        return replace(status, time_left_s=time_left_s)
+
+    def _prospect(self, scan: Queued) -> _Prospect:
+        """It takes several passes over the workers, so in a crowd it is kept until they have all reported again."""
+        fleet, kept = self._fleet, self._prospects.get(scan)
+        if kept and fleet.hold_s > HEARTBEAT_S and fleet.now_s < kept.at_s + fleet.hold_s:
+            return kept
+        lack = self._staffing.lack_of_workers(scan) if self._staffing.admitting else None
+        time_left_s = None if lack else self._admission.time_left_s(scan, self._staffing.moving_scans())
+        kept = self._prospects[scan] = _Prospect(fleet.now_s, lack, time_left_s)
+        return kept
 
     def stored(self, header: Header) -> ScanStatus | None:
         """Without its missing frames. None if the scan itself must be asked."""

@@ -1,5 +1,7 @@
 """A farm with a dictionary for a ledger, on which tests play out stories with no sockets and no sleeps."""
 
+import math
+
 from slicefarm.blobs.manifests import pack_manifest
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.farm import Farm
@@ -159,6 +161,11 @@ class Stage:
     def accept(self, name, scan_settings):
         self.farm.accepting.scan_requested(name, scan_settings, scan_id := name.encode().hex().ljust(16, "0"))
         return self.farm.catalog.open[scan_id]
+
+    def accept_first(self, name, scan_settings):
+        """As if it had lost all that it may to later scans, so that no more can pass it."""
+        (scan := self.accept(name, scan_settings)).delayed_s = math.inf
+        return scan
 
     def rerun(self, name, source, **asked):
         self.farm.accepting.rerun_requested(name, source, Rerun(**asked), scan_id := name.encode().hex().ljust(16, "0"))

@@ -353,7 +353,7 @@ def test_no_scan_is_accepted_without_a_forecast(monkeypatch):
 @pytest.mark.parametrize("at_s", [40, 57])
 def test_a_scan_is_forecast_behind_the_sums_that_an_earlier_one_may_lose(at_s):
     stage = BusyStage(3, gups=0.02)
-    stage.stream("g/long", settings(30, 256, 900, fps=15))
+    stage.begin(stage.accept_first("g/long", settings(30, 256, 900, fps=15)))
     stage.run(at_s)
     assert refusal(stage, "h/tight", settings(3, 256, 40, fps=15, deadline_s=8))["resource"] == "compute"
     assert stage.accept("h/usual", settings(3, 256, 40, fps=15))
@@ -361,7 +361,7 @@ def test_a_scan_is_forecast_behind_the_sums_that_an_earlier_one_may_lose(at_s):
 
 def test_a_scan_is_forecast_behind_all_the_work_of_an_earlier_one_whose_worker_is_lost_early():
     stage = BusyStage(2, gups=0.02)
-    stage.stream("g/long", settings(18, 256, 900, fps=15))  # It would take nearly nine tenths of the other worker.
+    stage.begin(stage.accept_first("g/long", settings(18, 256, 900, fps=15)))  # Nearly nine tenths of one worker.
     assert refusal(stage, "h/short", settings(6, 256, 200, fps=200, deadline_s=15))["resource"] == "compute"
 
 

@@ -6,7 +6,7 @@ from slicefarm.model.messages.work import Failure, Task
 from tests.coordinator.busy_stage import BusyStage
 from tests.coordinator.stage import Stage, settings, worker_report
 from tests.coordinator.test_series_admission import series
-from tests.coordinator.test_series_rescues import send
+from tests.coordinator.test_series_overruns import judged_again, send
 
 _ids = itertools.count()
 
@@ -245,9 +245,11 @@ def test_a_series_that_fails_beside_a_silent_worker_gives_way_and_has_its_verdic
     del stage.workers["w2"]
     send(stage, bad, 90, fps=15)
     volume = bad.open[0]
-    assert not bad.has_overrun
-    fail_row(stage, volume, 3, seconds=1)
-    assert bad.has_overrun
+    with judged_again(stage) as names:
+        stage.wait(1)
+        assert not names
+        fail_row(stage, volume, 3, seconds=1)
+        assert names == {"g/bad"}
     fail_row(stage, volume, 3, seconds=100)
     assert not bad.failed
     fail_row(stage, volume, 3, seconds=20)

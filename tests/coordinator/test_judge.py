@@ -389,7 +389,7 @@ def test_choked_workers_are_backed_up_after_a_minute_however_long_the_deadline()
 
 def test_a_choked_worker_is_not_shunned_if_earlier_scans_need_the_others_memory():
     stage = BusyStage(2, gups=0.05)
-    first = stage.stream("g/a", settings(1, 256, 110, fps=15))
+    first = stage.begin(stage.accept_first("g/a", settings(1, 256, 110, fps=15)))
     stage.run(1)
     (full,) = [name for name in stage.workers if stage.rows(name)]
     (choked,) = stage.workers.keys() - {full}
@@ -427,7 +427,7 @@ def test_a_fast_senders_surplus_that_waits_for_a_later_scan_makes_no_worker_late
     stage.run(0.2)
     stage.save(fast, list(fast.unsaved)[:900])
     stage.run(8)
-    assert fast.gives_way_to == {later.id} and later.state == "complete" and not stage.backups
+    assert fast.state == "acquiring" and later.state == "complete" and not stage.backups
 
 
 def test_a_shared_link_that_all_but_stops_has_no_row_repeated_more_than_once():

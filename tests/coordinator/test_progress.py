@@ -30,7 +30,7 @@ def failing(scan, stage, names=None, fetched=2):
 
 def two_scans(**fields):
     stage = Stage(**fields)
-    stage.save(first := stage.accept("g/a", settings(angles=3000, flats=100, deadline_s=600)))
+    stage.save(first := stage.accept_first("g/a", settings(angles=3000, flats=100, deadline_s=600)))
     stage.save(later := stage.accept("g/b", settings(deadline_s=600)))
     return stage, first, later
 

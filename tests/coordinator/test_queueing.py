@@ -1,7 +1,7 @@
 """Where a new scan goes in the queue."""
 
 import contextlib
-import math
+import itertools
 import random
 
 import pytest
@@ -40,20 +40,20 @@ def test_live_scans_of_any_group_pass_a_backlog_of_reruns_without_rewriting_it()
     assert names(stage) == ["g/live", "other/live", "other/later", *backlog]
 
 
-def test_an_urgent_rerun_passes_patient_ones_and_is_passed_in_turn():
+def test_a_rerun_with_a_deadline_passes_those_without_and_keeps_its_place_before_a_live_scan():
     stage = Stage(workers=3)
     source = with_source(stage)
     backlog = [stage.rerun(f"g/r{n}", source, deadline_s=86_400).name for n in range(20)]
     stage.rerun("g/urgent", source)
     stage.accept("g/live", JOB)
-    assert names(stage) == ["g/live", "g/urgent", *backlog]
+    assert names(stage) == ["g/urgent", "g/live", *backlog]
 
 
 @pytest.mark.slow
 def test_a_rerun_meets_its_deadline_however_many_live_scans_come():
     stage, live = BusyStage(3, gups=50), settings(rows=32, angles=3000, fps=3000)
     stage.again("g/again", source := with_source(stage), deadline_s=30)
-    stage.again("g/patient", source, deadline_s=3600)
+    stage.again("g/patient", source, deadline_s=86_400)
     for number in range(20):
         try:
             stage.stream(f"g/live{number}", live)
@@ -61,7 +61,7 @@ def test_a_rerun_meets_its_deadline_however_many_live_scans_come():
             break
         stage.run(1)
     stage.run(200)
-    assert stage.tails_s["g/live0"] < 5 < stage.tails_s["g/again"] <= 30
+    assert len(stage.tails_s) > 10 and stage.tails_s["g/again"] < 16 / 3 + 2
     assert max(stage.tails_s, key=stage.tails_s.get) == "g/patient"
     assert sorted(stage.tails_s.values())[-2] <= 60
 
@@ -83,39 +83,58 @@ def test_a_small_scan_passes_a_large_one_that_has_all_its_frames(memory_gb):
     assert small_s < 3 and large_s < alone_s + 2
 
 
-def test_a_large_scan_loses_at_most_two_seconds_to_small_ones_unless_its_deadline_is_long():
+def test_a_large_scan_loses_at_most_two_seconds_to_small_ones_unless_it_has_no_deadline():
     alone_s, _ = large_and_small_tails_s([])
     assert large_and_small_tails_s(range(5, 15))[0] < alone_s + 2
-    assert max(large_and_small_tails_s(range(5, 15), deadline_s=600)[1]) < 3
+    assert large_and_small_tails_s(range(5, 15), deadline_s=600)[0] < alone_s + 2
+    assert max(large_and_small_tails_s(range(5, 15), deadline_s=86_400)[1]) < 3
 
 
-def test_a_small_scan_does_not_pass_one_that_is_still_sending():
-    stage = BusyStage(4, gups=50)
-    stage.stream("g/large", settings(400, angles=3000, fps=1000, flats_last=False))
+@pytest.mark.parametrize(("memory_gb", "passes"), [(8, True), (0.3, False)])
+def test_a_small_scan_passes_one_that_is_still_sending_unless_it_would_take_its_memory(memory_gb, passes):
+    stage = BusyStage(4, gups=50, memory_gb=memory_gb)
+    stage.stream("g/live", settings(96, angles=3000, fps=100, flats_last=False))
     stage.run(4)
-    stage.stream("h/live", settings(16, 1024, 3000, fps=100, flats_last=False))
-    stage.run(1)
-    stage.stream("g/small", settings(32, 1024, 3000, fps=3000, flats_last=False))
-    assert names(stage) == ["g/large", "h/live", "g/small"]
+    stage.stream("h/small", settings(32, 1024, 3000, fps=3000, flats_last=False))
+    assert names(stage)[0] == ("h/small" if passes else "g/live")
 
 
-def test_scans_that_were_only_declared_do_not_shut_out_another_group():
+def test_what_a_scan_has_lost_to_later_ones_still_counts_after_a_takeover():
+    stage, small = Stage(workers=4), settings(32, 1024, 3000, fps=3000, flats_last=False)
+    stage.save(stage.accept("g/large", settings(400, angles=3000, fps=1000)))
+    for number in range(4):
+        stage.accept(f"h/{number}", small)
+    assert (before := names(stage)) == ["h/0", "h/1", "g/large", "h/2", "h/3"]
+    stage.settle()
+    stage.fail_over()
+    stage.wait(1)
+    stage.accept("h/4", small)
+    assert names(stage) == [*before, "h/4"]
+
+
+def test_a_queue_of_the_last_release_keeps_its_order_and_that_release_can_keep_this_ones():
+    stage, catalog_orders = Stage(workers=8), {"g/second": 7, "g/patient": (1 << 50) + 2, "g/first": 5}
+    for name, order in catalog_orders.items():
+        stage.farm.catalog.change_header(stage.accept(name, JOB), order=order)
+    stage.settle()
+    stage.fail_over()
+    stage.wait(1)
+    stage.accept("h/last", JOB)
+    stage.accept("h/tiny", settings(1, 16, 10))
+    assert names(stage) == ["h/tiny", "g/first", "g/second", "g/patient", "h/last"]
+    *_, last = stage.farm.catalog.active()
+    assert last.header.number == 4 and last.header.order > 1 << 49, "That release counts on from a lower order."
+
+
+@pytest.mark.parametrize("sends", [False, True])
+def test_scans_that_were_only_declared_keep_another_group_out_only_until_they_stall(sends):
     stage = Stage(workers=3)
     for number in range(6):
-        stage.accept(f"hog/{number}", JOB)
+        stage.save(stage.accept(f"hog/{number}", JOB), ["flats/0"] * sends)
     assert refusal(stage, "hog/more", JOB)["resource"] == "compute"
-    stage.accept("other/a", JOB)
-    assert names(stage)[:3] == ["hog/0", "other/a", "hog/1"]
-
-
-def test_a_silent_scan_is_passed_only_once_it_is_overdue_and_never_after_its_first_frame():
-    for sends in (False, True):
-        stage = Stage(workers=3)
-        large = stage.accept("hog/large", settings(rows=384, angles=3000, fps=1000))
-        assert refusal(stage, "other/a", JOB)["resource"] == "compute"
-        stage.save(large, ["flats/0"] * sends)
-        stage.wait(2)
-        assert refusal(stage, "other/a", JOB) if sends else stage.accept("other/a", JOB)
+    assert refusal(stage, "other/a", JOB)["waiting_may_help"]
+    stage.wait(15.2)
+    assert stage.accept("other/a", JOB)
 
 
 @pytest.mark.parametrize("declared", [1, 2])
@@ -176,19 +195,22 @@ def test_a_group_that_keeps_declaring_scans_does_not_keep_others_out():
             if scan.group != "hog" and scan.unsaved:
                 stage.finish(scan)
         stage.wait(1)
-    assert {second for second, scan in accepted if scan.group != "hog"} == set(range(40))
+    assert {second for second, scan in accepted if scan.group != "hog"} >= set(range(16, 40)), "Once its first stall."
 
 
 def test_a_storm_of_refusals_forecasts_the_queue_only_once(monkeypatch):
     stage = Stage(workers=3)
     for number in range(100):
-        stage.accept(f"g/{number}", settings(rows=64, angles=3000, fps=1000, deadline_s=86_400))
+        stage.accept(f"g/{number}", settings(rows=64, angles=3000, fps=1000, deadline_s=3600))
     stage.wait(1)
     forecasts, then = [], Forecast.then
     monkeypatch.setattr(Forecast, "then", lambda *arguments: forecasts.append(1) or then(*arguments))
+    refusal(stage, "g/more", JOB)
+    assert len(forecasts) <= 5 * 100 + 20
+    forecasts.clear()
     for number in range(50):
         refusal(stage, f"g/more{number}", JOB)
-    assert len(forecasts) <= 2 * 100 + 5 * 50
+    assert len(forecasts) <= 12 * 50
 
 
 def stalled_behind(deadline_s, count):
@@ -245,7 +267,7 @@ def test_a_scan_whose_first_frames_come_at_once_is_not_taken_for_a_fast_one(vict
     punctual = stage.stream("h/punctual", settings(6, 256, **victim, deadline_s=15))
     stage.save(punctual, list(punctual.unsaved)[: punctual.settings.flats + 1])
     stage.run(100)
-    assert stage.tails_s["h/punctual"] < 2 and not punctual.arrival.gained_s
+    assert stage.tails_s["h/punctual"] < 2
 
 
 @pytest.mark.parametrize("stalls", [False, True])
@@ -272,10 +294,10 @@ def test_a_rerun_meets_its_deadline_although_small_live_scans_need_its_memory():
     assert stage.tails_s["h/again"] < 55 and max(stage.tails_s.values()) < 60
 
 
-@pytest.mark.parametrize(("deadline_s", "gives_way"), [(10, True), (600, False)])
-def test_a_sender_that_catches_up_gives_way_only_to_save_a_deadline(deadline_s, gives_way):
+@pytest.mark.parametrize(("deadline_s", "first"), [(10, "h/punctual"), (600, "g/lagging")])
+def test_a_sender_that_catches_up_gives_way_only_to_save_a_deadline(deadline_s, first):
     stage = BusyStage(3, gups=0.02, stall_after_s=600)
-    lagging = stage.accept("g/lagging", settings(36, 256, 1000, fps=5, deadline_s=600))
+    lagging = stage.accept_first("g/lagging", settings(36, 256, 1000, fps=5, deadline_s=600))
     slots = list(lagging.unsaved)
     for second in range(90):
         stage.save(lagging, [slots[second]])
@@ -284,7 +306,7 @@ def test_a_sender_that_catches_up_gives_way_only_to_save_a_deadline(deadline_s, 
     stage.run(1)
     stage.save(lagging, slots[:450])
     stage.run(1)
-    assert names(stage)[0] == "g/lagging" and bool(lagging.gives_way_to) == gives_way
+    assert names(stage)[0] == first
     stage.run(30)
     assert stage.tails_s["h/punctual"] < deadline_s
 
@@ -299,34 +321,35 @@ def test_a_fast_sender_keeps_its_place_before_scans_that_knew_of_it_or_are_as_fa
     assert names(stage) == ["g/fast", "h/as-fast", "i/later"]
 
 
-def test_a_burst_of_reruns_that_pass_a_backlog_forecasts_it_only_once_and_makes_none_of_it_late(monkeypatch):
+def test_a_burst_of_reruns_that_pass_a_backlog_forecasts_it_only_once(monkeypatch):
     stage = Stage(workers=3)  # With one lost, each takes 8 s.
     source = with_source(stage)
-    backlog = [stage.rerun(f"g/r{n}", source, deadline_s=1100) for n in range(100)]
+    backlog = [stage.rerun(f"g/r{n}", source, deadline_s=86_400) for n in range(100)]
     stage.wait(5)
     forecasts, then = [], Forecast.then
     monkeypatch.setattr(Forecast, "then", lambda *arguments: forecasts.append(1) or then(*arguments))
     urgent = [stage.rerun(f"g/urgent{n}", source, deadline_s=200) for n in range(4)]
     assert stage.farm.catalog.active() == urgent + backlog and len(forecasts) < 2 * 100 + 50
-    with pytest.raises(Problem):
-        for number in range(40):
-            stage.rerun(f"g/more{number}", source, deadline_s=600)
-    stage.wait(5)
-    assert stage.farm.statuses.of(backlog[-1]).time_left_s < 1100
 
 
-def test_a_fast_sender_keeps_its_place_for_what_it_declared_and_only_its_surplus_waits():
+def test_a_backlog_with_deadlines_is_not_passed():
+    stage = Stage(workers=3)
+    source = with_source(stage)
+    backlog = [stage.rerun(f"g/r{n}", source, deadline_s=1100) for n in range(100)]
+    with pytest.raises(Problem, match="Behind the scans"):
+        stage.rerun("g/urgent", source, deadline_s=200)
+    assert stage.farm.catalog.active() == backlog and stage.farm.statuses.of(backlog[-1]).time_left_s < 1100
+
+
+def test_a_fast_sender_ends_when_it_declared_although_a_later_scan_has_passed_it():
     stage = BusyStage(3, gups=0.02)
     fast = stage.accept("g/fast", settings(36, 256, 1200, fps=10, flats_last=False))
-    later = stage.stream("h/later", settings(24, 256, 200, fps=200, deadline_s=30))
+    stage.stream("h/later", settings(24, 256, 200, fps=200, deadline_s=30))
     stage.run(0.2)
     stage.save(fast, list(fast.unsaved)[:900])
-    for second in range(1, 31):
-        stage.save(fast, list(fast.unsaved)[:5])
-        stage.run(1)
-        added = [lease.projections for _, lease in stage.farm.fleet.leases_by_scan()[fast.id]]
-        assert names(stage)[0] == "g/fast" and min(added) >= 10 * (second - 1)
-    assert later.state == "complete"
+    stage.begin(fast)
+    stage.run(60)
+    assert stage.tails_s["h/later"] < 30 and fast.state == "complete"
 
 
 def test_a_fast_sender_that_is_still_sending_keeps_its_memory():
@@ -336,7 +359,49 @@ def test_a_fast_sender_that_is_still_sending_keeps_its_memory():
     stage.run(0.2)
     held = {name: stage.tasks(name) for name in stage.workers}
     stage.save(fast, list(fast.unsaved)[:500])
-    fast.gives_way_to = {scan.id for scan in stage.farm.catalog.active()[1:]}
-    fast.reordered_s = math.inf
     stage.run(8)
     assert all(set(tasks) <= set(stage.tasks(name)) for name, tasks in held.items())
+
+
+def random_scans(seed):
+    """With the pause after each."""
+    rng = random.Random(seed)
+    for _ in range(12):
+        angles, rows = rng.choice([30, 100, 300, 600]), rng.choice([2, 6, 12, 24, 48])
+        timing = {"fps": angles / rng.choice([0.5, 2, 8, 20]), "deadline_s": rng.choice([10, 20, 30, 60, 600])}
+        yield settings(rows, 256, angles, flats_last=rng.random() < 0.2, **timing), rng.choice([0, 0.3, 1, 3])
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_later_scans_of_any_shape_make_none_late_and_delay_none_by_over_two_seconds(seed):
+    def tails_s(count):
+        stage, accepted = BusyStage(3, gups=0.05, memory_gb=[8, 0.008][seed % 2]), []
+        for number, (each, pause_s) in enumerate(itertools.islice(random_scans(seed), count)):
+            with contextlib.suppress(Problem):
+                accepted.append(stage.stream(f"g{number}/a", each, flats_last=each.flats_last))
+            (stage.run if stage.farm.catalog.active() else stage.wait)(pause_s)
+        stage.run(200)
+        assert all(stage.tails_s[scan.name] <= scan.settings.deadline_s for scan in accepted)
+        return stage.tails_s
+
+    early_s, rushed_s = tails_s(4), tails_s(12)
+    assert early_s and all(rushed_s[name] <= tail_s + 2 for name, tail_s in early_s.items())
+
+
+@pytest.mark.parametrize("is_rerun", [False, True])
+def test_a_rush_of_other_groups_scans_delays_no_long_scan_or_rerun(is_rerun):
+    def ended_s(count):
+        stage, small = BusyStage(3, gups=0.01), []
+        stage.save(long := stage.accept("g/long", settings(12, 256, 1500, fps=1500, deadline_s=600)))
+        if is_rerun:
+            stage.finish(long)
+            long = stage.again("g/again", long, deadline_s=600)
+        for number in range(count):
+            with contextlib.suppress(Problem):
+                small.append(stage.stream(f"h{number}/small", settings(3, 256, 100, fps=100, deadline_s=30)))
+        while not long.header.ended:
+            stage.run(0.5)
+        assert bool(small) == bool(count) and all(stage.tails_s[scan.name] < 30 for scan in small)
+        return stage.farm.fleet.now_s
+
+    assert ended_s(10) <= ended_s(0) + 2

@@ -1,5 +1,7 @@
 """A series counts for the work that it will bring, at the times when it will."""
 
+import math
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -41,10 +43,10 @@ def queue(stage):
     return [scan.name for scan in stage.farm.catalog.active()]
 
 
-def follower_of(stage, projections):
+def follower_of(stage, projections, **asked):
     source = stage.accept("g/series", narrow(20_000, 20, 90, stride=1800))
     send(stage, source, projections[:10])
-    follower = stage.rerun("g/fine", source, stride=90)
+    follower = stage.rerun("g/fine", source, stride=90, **asked)
     stage.settle()
     send(stage, source, projections[10:])
     return source, follower
@@ -61,12 +63,15 @@ def test_a_rerun_of_a_stalled_series_keeps_nobody_out_and_delays_nobody_when_it_
     assert queue(stage)[0] == "h/live" and not follower.has_stopped
 
 
-def test_a_live_scan_passes_a_rerun_that_follows_a_series_if_each_volume_is_still_in_time(stage):
-    follower_of(stage, range(50))
-    stage.accept("h/live", settings(12, 256, 600, fps=100))
-    stage.wait(0.2)
-    assert refusal(stage, "i/too-much", settings(12, 256, 800, fps=100, deadline_s=100))
-    assert queue(stage) == ["g/series", "h/live", "g/fine"]
+def test_a_live_scan_passes_a_rerun_that_follows_a_series_only_if_that_has_no_deadline(stage):
+    source, follower = follower_of(stage, range(50))
+    live = settings(12, 256, 600, fps=100)
+    assert refusal(stage, "h/live", live)
+    stage.farm.admission.waiting.clear()
+    stage.farm.lifecycle.scan_cancelled(follower)
+    stage.rerun("g/patient", source, stride=90, deadline_s=MAX_DEADLINE_S)
+    stage.accept("h/live", live)
+    assert queue(stage) == ["g/series", "h/live", "g/patient"]
 
 
 @pytest.mark.parametrize(("lacking", "listed"), [(999, {}), (500, {"projections": [500]})])
@@ -75,27 +80,26 @@ def test_a_series_with_a_backlog_that_waits_for_one_frame_lets_other_groups_pass
     send(stage, long, (k for k in range(1000) if k != lacking))
     stage.wait(1)
     small = settings(6, 256, 100, fps=50)
-    assert refusal(stage, "h/small", small)
-    stage.wait(15)
     stage.accept("h/small", small)
+    stage.wait(15)
     assert queue(stage) == ["h/small", "g/series"] and long.status().missing_frames == listed
 
 
 @pytest.mark.parametrize(("ends_s", "fits"), [(4, False), (15, False), (70, True), (110, False), (170, True)])
 def test_a_scan_fits_in_the_gaps_of_a_series_and_not_beside_its_volumes(stage, ends_s, fits):
-    stage.accept("g/series", narrow(40_000, 100, 400, rows=30, stride=10_000))
+    stage.accept_first("g/series", narrow(40_000, 100, 400, rows=30, stride=10_000))
     small = settings(6, 256, 100, fps=100 / ends_s, deadline_s=8)
     assert stage.accept("h/small", small) if fits else refusal(stage, "h/small", small)["resource"] == "compute"
 
 
 def test_a_volume_that_is_shorter_than_a_step_of_the_forecast_still_counts(stage):
-    stage.accept("g/series", narrow(1_000_000, 100, 400, rows=30, stride=10_000))
+    stage.accept_first("g/series", narrow(1_000_000, 100, 400, rows=30, stride=10_000))
     assert refusal(stage, "h/slow", settings(1, 64, 700, fps=701 / 7010, deadline_s=8))
     assert stage.accept("h/slow", settings(1, 64, 700, fps=701 / 7010))
 
 
 def test_a_lone_volume_counts_when_its_frames_come_and_not_at_the_end_of_the_series(stage):
-    stage.accept("g/series", narrow(40_000, 100, 400, rows=30, volumes=1))
+    stage.accept_first("g/series", narrow(40_000, 100, 400, rows=30, volumes=1))
     assert refusal(stage, "h/small", settings(6, 256, 100, fps=25, deadline_s=8))
 
 
@@ -117,8 +121,9 @@ def test_a_series_whose_flats_come_last_has_all_its_computing_in_its_tail(stage)
 
 
 def test_flats_that_turn_out_to_come_last_count_against_later_scans(stage):
-    send(stage, stage.accept("g/a", narrow(900, 10, 90)), range(50), flats=())
+    send(stage, cold := stage.accept("g/a", narrow(900, 10, 90)), range(50), flats=())
     stage.wait(0.2)
+    cold.delayed_s = math.inf
     assert refusal(stage, "h/small", settings(6, 256, 100, fps=100 / 90, deadline_s=8))
 
 

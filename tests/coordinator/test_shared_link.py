@@ -42,17 +42,38 @@ def test_tiny_scans_keep_their_tails_beside_a_large_one_that_hardly_notices(reci
     assert len(tiny_s) == 4 and max(tiny_s) < 0.5 and beside_s < alone_s + 0.5
 
 
-def test_a_large_scan_lets_only_so_many_tiny_ones_through_and_keeps_its_place_while_it_is_sending():
-    stage = LinkStage(8, 125)
-    large = stage.stream("g/large", settings(256, 2048, 3000, deadline_s=600, **ORDINARY))
-    tiny = [stage.stream(f"h/{number}", settings(4, 1024, 300, center=512)) for number in range(40)]
+@pytest.mark.slow
+def test_tiny_scans_keep_their_tails_beside_a_large_rerun_that_hardly_notices():
+    def tails_s(count):
+        stage = LinkStage(8, 125, unevenness=0)
+        stage.finish(source := stage.accept("g/source", settings(256, 2048, 3000, deadline_s=600, **ORDINARY)))
+        large = stage.rerun("g/large", source, deadline_s=600)
+        stage.settle()
+        for number in range(count):
+            stage.run(3)
+            stage.stream(f"h/{number}", settings(4, 1024, 300, center=512))
+        while not large.header.ended:
+            stage.run(0.1)
+        return stage.farm.fleet.now_s, stage.tails_s.values()
 
-    def queue():
-        return sorted([large, *tiny], key=lambda scan: scan.order_of((), stage.farm.catalog.open))
+    (alone_s, _), (beside_s, tiny_s) = tails_s(0), tails_s(5)
+    assert len(tiny_s) == 5 and max(tiny_s) < 0.5 and beside_s < alone_s + 0.5
 
-    assert queue() == [large, *tiny]
-    stage.save(large)
-    assert 3 < (passed := queue().index(large)) < 30 and queue() == [*tiny[:passed], large, *tiny[passed:]]
+
+@pytest.mark.slow
+def test_a_large_scan_whose_link_is_full_lets_only_so_many_tiny_ones_pass():
+    def tails_s(count):
+        stage = LinkStage(8, 125, unevenness=0)
+        large = stage.stream("g/large", settings(256, 2048, 3000, deadline_s=600, **HALF_ACQUISITION))
+        stage.run(29)
+        tiny = [stage.stream(f"h/{number}", settings(4, 1024, 300, center=512)) for number in range(count)]
+        passed = (queue := stage.farm.catalog.active()).index(large)
+        assert queue == [*tiny[:passed], large, *tiny[passed:]]
+        stage.run(100)
+        return stage.tails_s["g/large"], passed
+
+    (alone_s, _), (beside_s, passed) = tails_s(0), tails_s(40)
+    assert 3 < passed < 40 and beside_s < alone_s + 2
 
 
 @pytest.mark.slow

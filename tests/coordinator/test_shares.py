@@ -10,10 +10,10 @@ from tests.coordinator.test_series_admission import save, series
 PATIENT = settings(rows=64, angles=3000, fps=1000, deadline_s=86_400)  # 16 s of computing on one worker
 
 
-def fill_queue(stage, group):
+def fill_queue(stage, group, each=PATIENT):
     for number in range(20):
         try:
-            stage.save(stage.accept(f"{group}/{number}", PATIENT), ["flats/0"])
+            stage.save(stage.accept(f"{group}/{number}", each), ["flats/0"])
         except Problem as problem:
             return number, problem.extra["resource"]
     return 20, None
@@ -31,7 +31,7 @@ def test_among_others_its_queue_is_held_to_a_minute_whatever_its_deadlines():
 
 def test_while_another_group_waits_it_is_held_to_its_share_so_that_the_other_gets_in():
     stage, live = Stage(workers=3), settings(rows=64, angles=3000, fps=1000)
-    fill_queue(stage, "hog")
+    fill_queue(stage, "hog", settings(rows=64, angles=3000, fps=1000, deadline_s=3600))
     assert refusal(stage, "other/live", live)["waiting_may_help"]
     for scan in stage.farm.catalog.active()[:16]:
         stage.finish(scan)
@@ -73,7 +73,7 @@ def test_the_time_left_counts_the_frames_to_come_and_the_link():
     assert 39 < stage.farm.statuses.of(stage.accept("g/a", kestrel())).time_left_s < 43
 
 
-def test_a_long_job_lets_another_groups_scans_pass_for_as_long_as_it_can_meet_its_deadline():
+def test_a_long_job_lets_another_groups_scans_pass_if_it_has_no_deadline():
     stage, live = Stage(workers=3), settings(rows=64, angles=3000, fps=1000)
     stage.save(job := stage.accept("hog/long", kestrel(deadline_s=310)))  # 258 s of computing
     assert refusal(stage, "hog/live", live)["resource"] == "compute"
@@ -92,11 +92,12 @@ def test_a_long_job_lets_another_groups_scans_pass_for_as_long_as_it_can_meet_it
     assert [scan.name for scan in stage.farm.catalog.active()] == ["other/live", "hog/longer"]
 
 
-def test_among_others_a_long_job_needs_a_deadline_that_its_share_can_meet():
+def test_among_others_a_job_that_would_keep_them_out_for_over_a_minute_must_have_no_deadline():
     stage = Stage(workers=3)
     stage.finish(stage.accept("other/earlier", settings()))
-    assert refusal(stage, "hog/long", kestrel(deadline_s=310))["resource"] == "share"
-    assert stage.accept("hog/long", kestrel(deadline_s=600))
+    for deadline_s in 310, 600, 86_399:
+        assert refusal(stage, "hog/long", kestrel(deadline_s=deadline_s))["resource"] == "share"
+    assert stage.accept("hog/long", kestrel(deadline_s=86_400))
 
 
 def test_a_group_whose_stalled_scans_resume_beyond_its_share_keeps_no_other_out(monkeypatch):

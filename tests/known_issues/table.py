@@ -59,8 +59,6 @@ OPEN_BUGS = {
         ),
     ],
     "Deadlines go before places in the queue": [
-        Plain("test_sharing.py::test_a_rush_of_other_groups_scans_delays_no_long_scan_or_rerun"),
-        Plain("test_sharing.py::test_a_scan_whose_sums_begin_again_keeps_its_place_while_it_sends"),
         Plain("test_sharing.py::test_a_resumed_scan_that_has_all_its_frames_runs_only_within_its_groups_share"),
     ],
     "Scans that would fit can be refused": [

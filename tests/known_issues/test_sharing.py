@@ -2,8 +2,6 @@
 
 import contextlib
 
-import pytest
-
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.stores import SavedFrames, StoreReport
 from slicefarm.model.records import Record
@@ -35,46 +33,6 @@ def test_a_scan_that_fits_if_its_frames_come_in_order_is_accepted():
         stage.accept("g/a", settings(39, 256, 720, fps=15, deadline_s=15))
     with the_bug():
         assert stage.farm.catalog.active()
-
-
-def delay_by_a_rush_s(is_rerun):
-    """Of a scan with all its frames and a long deadline, by ten small scans of other groups."""
-    ends_s = []
-    for count in 0, 10:
-        stage = BusyStage(3, gups=0.01)
-        stage.save(long := stage.accept("g/long", settings(12, 256, 1500, fps=1500, deadline_s=600)))
-        if is_rerun:
-            stage.finish(long)
-            long = stage.rerun("g/again", long, deadline_s=600)
-            stage.settle()
-        for number in range(count):
-            stage.stream(f"h{number}/small", settings(3, 256, 100, fps=100, deadline_s=30))
-        while not long.header.ended:
-            stage.run(0.5)
-        assert all(stage.tails_s[f"h{number}/small"] < 30 for number in range(count))
-        ends_s.append(stage.farm.fleet.now_s)
-    return ends_s[1] - ends_s[0]
-
-
-@open_bug
-@pytest.mark.parametrize("is_rerun", [False, True])
-def test_a_rush_of_other_groups_scans_delays_no_long_scan_or_rerun(is_rerun):
-    delay_s = delay_by_a_rush_s(is_rerun)
-    with the_bug():
-        assert delay_s <= 2
-
-
-@open_bug
-def test_a_scan_whose_sums_begin_again_keeps_its_place_while_it_sends():
-    stage = BusyStage(3, gups=0.01)
-    long = stage.stream("g/long", settings(12, 256, 1500, fps=18))
-    small = stage.stream("h/small", settings(6, 256, 100, fps=3, deadline_s=8))
-    stage.run(30)
-    stage.begin_sums_again(long)
-    while not small.header.ended:
-        with the_bug():
-            assert long.rescue <= small.rescue
-        stage.run(0.1)
 
 
 @open_bug

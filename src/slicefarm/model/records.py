@@ -91,8 +91,9 @@ ListName = Literal["list", "segments", "stored", "once"]
 Phase = Literal["active", "stalled", "complete", "cancelled", "failed", "deleted"]
 
 
-PATIENT_ORDER = 1 << 50
-"""The orders of patient scans are near this, and so behind all others."""
+TIMED_ORDER = 1 << 50
+"""A scan's order is this and its time, in Unix milliseconds. Leaders up to release 0.10.0 keep the sequence of orders
+that are so high, and count their own from 1."""
 
 
 class Header(msgspec.Struct, frozen=True):
@@ -122,7 +123,7 @@ class Header(msgspec.Struct, frozen=True):
     """While it is stalled, what it has still to write of one copy. A leader need not load it to keep that room."""
     archive: ArchiveState | None = None
     number: int = 0
-    """Its first `order`, which is its place in lists."""
+    """It counts the accepted scans, and is its place in lists."""
     manifest: "Record | None" = None
     """The blob that its values have moved to."""
     summary: ScanStatus | None = None
@@ -145,8 +146,8 @@ class Header(msgspec.Struct, frozen=True):
     """The release that accepted it, or gave it its engine. See `software_of`."""
     segment_volumes: int = 0
     """Set for a re-run of a series with measured angles, whose segments must have room for those."""
-    overran_after: int = 0
-    """Scans up to this `number` were admitted without some of its work, so it gives way to them under any leader."""
+    delayed_s: float = 0
+    """What it has lost to later scans, at most."""
     awaits_place: bool = False
     """It has resumed while its group or the cluster ran all the scans that it may. Its computing is put off."""
     joined: tuple[int, bool] | None = None
@@ -176,11 +177,6 @@ class Header(msgspec.Struct, frozen=True):
     def is_mixed(self) -> bool:
         """A leader up to release 0.10.0 found signs of two acquisitions in it."""
         return bool(self.joined and self.joined[1])
-
-    @property
-    def is_patient(self) -> bool:
-        """It lets live scans pass for as long as it has the time."""
-        return self.order > PATIENT_ORDER // 2
 
     @property
     def ended(self) -> bool:

@@ -19,16 +19,10 @@ class Arrival:
         """Until the last frame. It never counts on more than the declared rate."""
         self.flowing = True
         """False while the detector is silent."""
-        self.gained_s = 0.0
-        """How much its projections have gained on the declared rate, in steps of some seconds."""
-        self.is_ahead = False
-        """They have come before their time, and have not only caught up."""
-        self.began_s, self.outran_s = math.inf, -math.inf
-        """When it was first observed, or else accepted by an earlier leader, and when it last gained."""
-        self.due = 0.0
-        """The projections that it would have by now, and a little later, had it never been faster than it declared."""
-        self.has_just_lost = False
-        """The last observation found it some seconds further behind the declared rate."""
+        self.began_s = math.inf
+        """When it was first observed, or else accepted by an earlier leader."""
+        self.has_just_gained = self.has_just_lost = False
+        """The last observation found it some seconds further ahead of the declared rate, or further behind."""
         self.is_slipping, self._slipped_s = False, -math.inf
         """Its frames keep coming, but have lately been further behind the declared rate than ever before."""
         self._first_s = self._end_s = math.inf
@@ -45,14 +39,11 @@ class Arrival:
                 self._first_projections = min(projections, round(self._fps * (now_s - sender.began_s)))
             self.began_s = min(self.began_s, now_s)
         lead_s = (projections - self._first_projections) / self._fps - (now_s - self._first_s)
-        if (gain_s := lead_s - self._least_lead_s) > (enough_s := _AHEAD_S + 1 / self._fps):
-            self.gained_s, self.outran_s, self._least_lead_s = self.gained_s + gain_s, now_s, lead_s
-            self.is_ahead |= lead_s > enough_s
-        self._least_lead_s = min(self._least_lead_s, lead_s)
+        self.has_just_gained = lead_s - self._least_lead_s > (enough_s := _AHEAD_S + 1 / self._fps)
+        self._least_lead_s = lead_s if self.has_just_gained else min(self._least_lead_s, lead_s)
         if lead_s < min(self._lowest_lead_s, -_BEHIND_S):
             self._slipped_s = now_s
         self._lowest_lead_s = min(self._lowest_lead_s, lead_s)
-        self.due = projections + self._fps * (self._lowest_lead_s - lead_s + _SILENCE_S)
         end_s = now_s + unsaved / self._fps
         self.has_just_lost = bool(unsaved) and end_s - self._end_s > enough_s
         self._end_s = end_s if self.has_just_lost else min(self._end_s, end_s)

@@ -51,7 +51,6 @@ from slicefarm.model.records import (
     INCIDENTS_KEY,
     LOST_PREFIX,
     OPEN,
-    PATIENT_ORDER,
     REBUILT_KEY,
     RECENT_DRAINS_KEY,
     ROSTER_KEY,
@@ -171,11 +170,11 @@ class Catalog(CatalogView):
         if _owes_gaps(scan):
             self.change_header(scan)
 
-    def accept(self, scan: Stored, patient: bool = False) -> None:
+    def accept(self, scan: Stored, order: int | None = None) -> None:
         """For a name that is not taken."""
         self.free_names.pop(scan.name, None)
-        order = self.next_order()
-        scan.header = replace(scan.header, order=order + patient * PATIENT_ORDER, number=order, software=SOFTWARE)
+        number = self._next_number()
+        scan.header = replace(scan.header, order=number if order is None else order, number=number, software=SOFTWARE)
         if scan.sources:
             self.unsettled_reruns.add(scan.id)
         for source in scan.sources:
@@ -263,10 +262,11 @@ class Catalog(CatalogView):
             self.writes.append(Write(stored.values_of({place: scan.records[place]}), keeps=[scan]))
 
     def change_phase(self, scan: Stored, phase: Phase, run: Run | None = None) -> None:
-        """A scan that turns active again queues behind all live ones."""
+        """A scan that turns active again queues behind all others, until its place has been judged."""
         if phase == "deleted":
             return self.delete(scan)
-        order = self.next_order() if phase == "active" else scan.header.order
+        last = max((other.header.order for other in self.open.values()), default=0) if phase == "active" else None
+        order = scan.header.order if last is None else last + 1
         scan.header, scan.has_resumed = replace(scan.header, phase=phase, order=order), phase == "active"
         if scan.header.ended:
             self._count_end(scan)
@@ -320,7 +320,7 @@ class Catalog(CatalogView):
 
     def take_back(self, scan: Stored, manifest: Record) -> None:
         """An ended scan, as that blob has it. The ledger lacks it, or has only its beginning, from a backup."""
-        number = known.header.number if (known := self.entry(scan.name)) else self.next_order()
+        number = known.header.number if (known := self.entry(scan.name)) else self._next_number()
         scan.header = replace(scan.header, order=number, number=number, epoch=UNKNOWN_EPOCH)
         if superseded := self._loaded.get(scan.id):
             superseded.header = replace(superseded.header, phase="deleted")  # So nothing more of it is saved.
@@ -412,7 +412,7 @@ class Catalog(CatalogView):
         while records > _IDLE_RECORDS_IN_MEMORY or len(self._idle) > _IDLE_SCANS_IN_MEMORY:
             records -= self._idle.popitem(last=False)[1].most_records
 
-    def next_order(self) -> int:
+    def _next_number(self) -> int:
         self._last_order += 1
         return self._last_order
 

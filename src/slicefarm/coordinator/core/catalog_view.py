@@ -91,7 +91,7 @@ class CatalogView:
         return self._loaded.get(scan_id)
 
     def active(self) -> list[Queued]:
-        """Earliest accepted first."""
+        """In the order of the queue."""
         return sorted((s for s in self.open.values() if s.header.phase == "active"), key=lambda s: s.header.order)
 
     def users_of(self, scan: Stored) -> list[Queued]:

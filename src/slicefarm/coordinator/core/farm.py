@@ -14,7 +14,6 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.core.admitting.accepting import Accepting
 from slicefarm.coordinator.core.admitting.admission import Admission
-from slicefarm.coordinator.core.admitting.rescuing import Rescuing
 from slicefarm.coordinator.core.admitting.trials import Trials
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.catalog_view import CatalogView, Entry
@@ -103,13 +102,12 @@ class Farm:
             config, catalog, fleet, audits, self.balancing, self.findings, self.forgotten, losses, notes, clock
         )
         self.probes = Probes(fleet, config)
-        self.admission = Admission(config, fleet, self.probes, notes)
         self.tails = Tails(catalog, fleet, self.clocks, logbook, notes, self.counters, clock)
+        self.admission = Admission(config, fleet, self.probes, self.tails, notes)
         self.staffing = Staffing(catalog, fleet, logbook, engine)
         self._leasing = leasing = Leasing(
             catalog, fleet, self.staffing, config, self.changed, notes, self.counters, self.containing
         )
-        self._rescuing = Rescuing(config, catalog, fleet, self.staffing, self.tails, notes)
         self.headway = Headway(fleet, self.staffing)
         self.restoring = Restoring(catalog, leasing, losses, self.counters, self.staffing)
         self.segments = Segments(catalog, fleet, audits)
@@ -205,8 +203,7 @@ class Farm:
         self._leasing.time_passed(elapsed_s)
         if self.staffing.admitting:
             with self.notes.surviving("reordering scans"):
-                self.accepting.reorder()
-                self._rescuing.time_passed()
+                self.accepting.time_passed()
             with self.notes.surviving("watching the scans' progress"):
                 self.headway.time_passed()
         if self.staffing.may_lease:
@@ -228,6 +225,7 @@ class Farm:
         for scan in self._catalog.open.values():
             if accepted_at := scan.header.accepted_at:
                 scan.arrival.began_s = self.fleet.now_s - max(0, unix_s - accepted_at)
+            scan.is_off_course = isinstance(scan, Series) and scan.awaits_frames  # A late flat may have come meanwhile.
         self.tails.took_over()
         self.enrolling.entries_seen(self.fleet.members.nodes)
         for scan in {each for active in self.catalog.active() for each in (active, *active.sources)}:
@@ -330,7 +328,7 @@ class Farm:
         return self._leasing.renew(report, set_aside=self.logbook.is_set_aside(report.boot))
 
     def store_orders(self, members: str = "") -> StoreOrders:
-        fleet, scans = self.fleet, sorted(self.catalog.active(), key=lambda scan: scan.rescue)
+        fleet, scans = self.fleet, self.catalog.active()
         unhurried = frozenset(scan.id for scan in scans if scan.saved_projections and scan.arrival.left_s > ENDING_S)
         ending = frozenset(scan.id for scan in scans if isinstance(scan, Scan) and scan.is_ending)
         unhurried = unhurried.union(
@@ -354,7 +352,7 @@ class Farm:
         )
 
     def orders_for(self, worker: Worker) -> WorkerOrders:
-        orders = orders_for(worker, self._catalog.leasable, self._catalog.open, self.fleet, self._term, self.containing)
+        orders = orders_for(worker, self._catalog.leasable, self.fleet, self._term, self.containing)
         homes = {(scan_id := outer_id(news.scan_id)): self.fleet.homes.get(scan_id, []) for news in orders.scans}
         members = self.fleet.members.news_for(worker.report.members)
         gone, trials = self.kept.gone(worker), self._trials.orders

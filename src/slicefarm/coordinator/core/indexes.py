@@ -86,7 +86,7 @@ class Indexes:
         if before:
             _count(totals, before, -1)
         _count(totals, after, 1)
-        totals.last_order = max(totals.last_order, after.number if after.is_patient else after.order)
+        totals.last_order = max(totals.last_order, after.number)
         put = {key: value for key, value in new.items() if old.get(key) != value}
         return put | {TOTALS_PREFIX + group: msgspec.msgpack.encode(totals)}, sorted(old.keys() - new.keys())
 

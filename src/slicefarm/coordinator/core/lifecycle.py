@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from slicefarm.coordinator.core.admitting.outlook import is_wider_than_guessed
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.catalog_view import Entry
 from slicefarm.coordinator.core.fleet import Fleet
@@ -95,10 +96,10 @@ class Lifecycle:
         is_silent = owner.header.phase != "active" or self._fleet.now_s - owner.silent_since_s > silence_s
         series.has_stopped = series.awaits_frames and is_silent
         if had_stopped and series.awaits_frames and not is_silent:  # Later scans were admitted without its frames.
-            series.has_resumed, series.overran_s = True, self._fleet.now_s
+            series.has_resumed = True
         was_cold, series.was_cold = series.was_cold, series.is_cold
         if was_cold and not (series.is_cold or owner.last_flats_are_due):  # No forecast had its backlog at this time.
-            series.freed_s = self._fleet.now_s
+            series.is_off_course = True
         if source:
             saved = series.declared.windowing.within(source.saved_projections).count
             had, series.volumes_saved = series.volumes_saved, min(saved, course.volumes.limit)
@@ -182,6 +183,7 @@ class Lifecycle:
     def search_settled(self, scan: Queued) -> None:
         """Whatever `search_ended` recorded is in the ledger."""
         scan.use_found_center()
+        scan.is_off_course |= is_wider_than_guessed(scan)
         if isinstance(scan, Series):
             self._volumes.series_changed(scan)
             self._audits.add(scan.id)  # That tells the stores of its centre.

@@ -1,7 +1,6 @@
 """What a user declares or re-runs, and what then has a place in the queue: a scan or a series."""
 
 import logging
-import math
 from abc import abstractmethod
 from collections.abc import Callable, Mapping
 from contextlib import AbstractContextManager
@@ -21,7 +20,7 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import CenterSearch, Origin, Sweep, incomplete_first, warnings_about
 from slicefarm.model.records import Header, Record
 from slicefarm.model.report import Report
-from slicefarm.model.scan import ScanSettings
+from slicefarm.model.scan import MAX_DEADLINE_S, ScanSettings
 from slicefarm.model.sectors import in_sectors, late_flats
 from slicefarm.model.speed import Speed
 
@@ -54,21 +53,10 @@ class Queued(Stored):
         """Frames by position, in the order heard of. Workers follow it with a cursor."""
         self._has_failed_to_tell = False
         self.failures = Failures()
-        self.reordered_s = -math.inf
-        self.delayed_s = 0 if header.order == header.number else math.inf
-        """By small scans that it has let pass. An earlier leader who moved it may have used up all that is allowed."""
-        self.gives_way_to: set[str] = set()
-        """The ids of later scans that go before its surplus, since it outruns its rate."""
-        self.let_through_by: list[str] = []
-        """If it is tiny: the ids of the large scans just ahead, the nearest first. It passes them in their tails."""
-        self.overran_s, self.has_overrun = -math.inf, False
-        """When it last began sums again or lost time, and whether a later scan was admitted before it did so."""
-        self.overran_for_good_after = header.overran_after
-        """Its header's `overran_after`, but for what catching up would undo. An earlier leader's reason is unknown."""
-        self.freed_s = -math.inf
-        """When a late flat or dark set free a backlog of its volumes, until it has caught up."""
-        self.rescue = math.inf
-        """Scans with a lower one go first, whatever their places in the queue."""
+        self.delayed_s = header.delayed_s
+        """What it has lost to later scans, by the forecasts."""
+        self.is_off_course = False
+        """It has more work than was forecast, or has it at another time, and its place has not been judged since."""
         self.frame_packing, self.slice_packing = Packing(), Packing()
         self.arrival = Arrival(declared.fps, len(unsaved))
         self._whole_s: dict[Speed, float] = {}
@@ -187,10 +175,9 @@ class Queued(Stored):
         return self._work
 
     @property
-    def needs_a_place(self) -> bool:
-        """Its frames have not come as the forecasts had them, since its place in the queue was last judged."""
-        has_outrun = self.arrival.outran_s > self.reordered_s or bool(self.gives_way_to and not self.paced_by.unsaved)
-        return (self.has_resumed or has_outrun) and not self.header.is_patient
+    def has_deadline(self) -> bool:
+        """The longest that can be declared stands for none. Such a scan has asked to wait for the others."""
+        return self.declared.deadline_s < MAX_DEADLINE_S
 
     @property
     def footprint(self) -> Footprint:

@@ -1,6 +1,6 @@
 """A scan as the leader schedules it: its records, and what is known only in memory and goes with a takeover."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 
 from slicefarm.coordinator.core.arrival import Arrival
 from slicefarm.coordinator.core.leases.pacing import Pacing
@@ -10,7 +10,7 @@ from slicefarm.coordinator.core.previews import Previews
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan_records import ScanRecords
 from slicefarm.engine.footprint import Footprint
-from slicefarm.model.messages.work import Progress, Task
+from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import Placing
 from slicefarm.model.recipe import CenterSearch, Origin
 from slicefarm.model.records import Header, Record
@@ -92,20 +92,10 @@ class Scan(ScanRecords):
         """Its number among those of `queued`."""
         return self.placing.first_projection if self.placing else 0
 
-    def order_of(self, tasks: Iterable[Progress], scans: Mapping[str, Queued]) -> tuple[float, float, bool]:
-        """Its place, unless all these tasks have got beyond what its detector declared. `scans` are by id.
-
-        Volumes share their series' place. Those that wait for frames go last, and so give the others their memory.
-        """
-        own, done = self.queued, (task.fetched if self.is_cold else task.projections for task in tasks)
-        is_surplus = own.gives_way_to and self.first_projection + min(done, default=0) > own.arrival.due
-        passing = (scans[each].header.order + 0.5 for each in own.gives_way_to if is_surplus and each in scans)
-        order = max([self.header.order, *passing])
-        for large in (scans[each] for each in own.let_through_by if each in scans):
-            if large.unsaved or large.header.order > order:
-                break
-            order = large.header.order - 1 / (2 + self.header.order - large.header.order)  # Tiny ones keep their order.
-        return own.rescue, order, self.waits
+    @property
+    def place(self) -> tuple[int, bool]:
+        """Volumes share their series' place. Those that wait for frames go last, and give the others their memory."""
+        return self.queued.header.order, self.waits
 
     @property
     def can_be_sketched(self) -> bool:

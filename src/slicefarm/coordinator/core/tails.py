@@ -105,6 +105,13 @@ class Tails:
     def so_far_s(self, scan: Queued) -> float:
         return 0 if scan.unsaved else scan.last_frame.ago_s(self._clocks, self._now_s())[0]
 
+    def waited_s(self, scan: Queued) -> float:
+        """Of its deadline, or of its oldest volume's."""
+        if not isinstance(scan, Series):
+            return self.so_far_s(scan)
+        waits_s = [self._fleet.now_s - volume.silent_since_s for volume in scan.open.values() if not volume.unsaved]
+        return max([0 if (scan.source or scan).unsaved else self.so_far_s(scan), *waits_s])
+
     def endings_settled(self, scans: set[Queued]) -> None:
         """They were among `ending` before the writes that have now landed were taken."""
         for scan in scans & self.ending:

@@ -7,8 +7,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from slicefarm.coordinator.core.admitting.admission import Admission
-from slicefarm.coordinator.core.admitting.queueing import Place, take_order, take_place
-from slicefarm.coordinator.core.admitting.rescuing import record_overruns
+from slicefarm.coordinator.core.admitting.queueing import Place, forget_past_delays, make_way
 from slicefarm.coordinator.core.admitting.reservations import reserved_in
 from slicefarm.coordinator.core.admitting.trials import Trials
 from slicefarm.coordinator.core.catalog import Catalog
@@ -33,6 +32,8 @@ from slicefarm.model.versions import CORRECTIONS
 
 _SHORT_QUEUE = 32
 """A longer one takes long to schedule, so new re-runs wait for the next tick."""
+_EVERY_S, _S_A_SCAN, _S_A_WORKER = 0.3, 0.02, 0.001
+"""Scans get new places less often the more the forecasts cost."""
 
 
 @dataclass
@@ -51,6 +52,7 @@ class Accepting:
     _trials: Trials
     _resumed: set[Queued] = field(default_factory=set)
     """Those that `_give_places` has seen."""
+    _requeue_at_s: float = 0
 
     def scan_requested(
         self,
@@ -122,14 +124,24 @@ class Accepting:
         with self._notes.surviving("granting leases"):
             self._leasing.grant()
 
-    def reorder(self) -> None:
+    def time_passed(self) -> None:
         self._give_places()
-        if not any(scan.needs_a_place for scan in self._catalog.active()):
+        fleet, active = self._fleet, self._catalog.active()
+        forget_past_delays(active, self._catalog)
+        if fleet.now_s < self._requeue_at_s or not any(scan.is_off_course or scan.has_resumed for scan in active):
             return
+        self._requeue_at_s = fleet.now_s + _EVERY_S + _S_A_SCAN * len(active) + _S_A_WORKER * len(fleet.workers)
+        self._admission.forget_outlooks()
         queue = self._staffing.moving_scans()
-        if moved := take_order(queue, self._admission.reordered(queue), self._catalog):
-            text = f"Scan {moved[0].name!r} moves up, since a detector has stalled or outruns its rate."
-            self._notes.add("scan_overtaken", text, scan=moved[0].name)
+        for scan in [scan for scan in queue if scan.is_off_course or scan.has_resumed]:
+            has_a_choice = len(queue) > 1 and self._admission.workers_for(scan)
+            place = self._admission.place_of(scan, queue) if has_a_choice else None
+            scan.is_off_course = scan.has_resumed = False
+            if place and len(place.ahead) != queue.index(scan):
+                self._catalog.change_header(scan, order=make_way(place, self._unix_s(), self._catalog))
+                queue = [*place.ahead, scan, *place.behind]
+                text = f"Scan {scan.name!r} has not done as was forecast, and gets a new place in the queue."
+                self._notes.add("scan_overtaken", text, scan=scan.name)
 
     def _with_steps(self, settings: ScanSettings) -> ScanSettings:
         if settings.corrections and is_earlier(self._staffing.engine):
@@ -158,12 +170,9 @@ class Accepting:
         if not self._staffing.admitting:
             raise unavailable("This coordinator has just taken over.")
         self._give_places()
-        stored_bytes, unix_s = self._catalog.stored_bytes(), scan.header.accepted_at or 0
-        stalled = self._catalog.indexes.count("stalled", scan.group)
+        stored_bytes, stalled = self._catalog.stored_bytes(), self._catalog.indexes.count("stalled", scan.group)
         reserved = reserved_in(self._catalog)
-        return self._admission.admit(
-            scan, self._staffing.moving_scans(), reserved, stored_bytes, unix_s, stalled, dry_run
-        )
+        return self._admission.admit(scan, self._staffing.moving_scans(), reserved, stored_bytes, stalled, dry_run)
 
     def _accept(self, scan: Queued, token: str | None) -> None:
         scan.header = replace(scan.header, token=token, epoch=self._catalog.service.epoch)
@@ -177,17 +186,10 @@ class Accepting:
             raise
         scan.silent_since_s = self._fleet.now_s
         self._tails.about_to_accept(scan)
-        for other in take_place(scan, place, self._catalog):
-            self._let_pass(other, scan)
-        record_overruns(self._catalog.active(), self._catalog)
+        self._catalog.accept(scan, make_way(place, self._unix_s(), self._catalog))
         self._logbook.scan_accepted(scan.name)
         self._catalog.accounts.add(scan.name, Used(reruns=1) if scan.origin else Used(scans=1))
         text = f"Accepting scan {scan.name!r}, with the id {scan.id}."
         self._notes.add("scan_accepted", text, scan=scan.name, token=token)
         if not scan.origin:  # A re-run gets no rows until it is settled.
             self.grant()
-
-    def _let_pass(self, scan: Queued, quicker: Queued) -> None:
-        """It has been moved back, and gives up the memory of the tasks that it has not begun."""
-        self._leasing.revoke(scan, sparing=lambda lease: lease.fetched)
-        self._notes.add("scan_overtaken", f"Scan {scan.name!r} lets {quicker.name!r} pass.", scan=scan.name)

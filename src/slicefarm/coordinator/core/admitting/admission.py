@@ -1,16 +1,16 @@
-"""Whether one more scan can be stored and meet its deadline, behind all that were accepted before it.
+"""Whether one more scan can be stored and meet its deadline, at the place that the queue has for it.
 
 Once several groups use the cluster, a scan must also leave room for the others: see `_check_shares`.
 """
 
+import functools
 import math
 from collections.abc import Mapping, Set
 
 from slicefarm.blobs.format import HUGE_BYTES
 from slicefarm.coordinator.core.admitting.advice import Advice, advice_for, remedies
 from slicefarm.coordinator.core.admitting.outlook import LUCKS, Luck, Outlook, Shortage
-from slicefarm.coordinator.core.admitting.queueing import Place, letting_through, places
-from slicefarm.coordinator.core.admitting.reordering import Reordering
+from slicefarm.coordinator.core.admitting.queueing import Place, Queueing
 from slicefarm.coordinator.core.admitting.reservations import Reserved
 from slicefarm.coordinator.core.costs import task_bytes
 from slicefarm.coordinator.core.fleet import Fleet
@@ -19,12 +19,13 @@ from slicefarm.coordinator.core.measuring.records import MOST_PER_S
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.series.series import new_scan
+from slicefarm.coordinator.core.tails import Tails
 from slicefarm.engine import check_geometry
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.recipe import detector_of
-from slicefarm.model.scan import USUAL_DEADLINE_S, ScanSettings, group_of
+from slicefarm.model.scan import MAX_DEADLINE_S, USUAL_DEADLINE_S, ScanSettings, group_of
 
 MAX_ACTIVE_SCANS = 200
 MAX_STALLED_SCANS = 1000
@@ -35,21 +36,18 @@ _WAITING_S = 120.0
 _IN_WORDS = {"disk": "disk speed", "ledger": "ledger speed"}
 _KEPT_S_A_SCAN, _KEPT_S_A_WORKER = 0.02, 0.001
 """Outlooks are reused for longer the more they cost, so that forecasting takes a small share of the leader's time."""
-_REORDER_S = 0.3
 _PROBE_WAIT_S = 5
 _FILLS_A_WORKER = 0.5
 _LARGE_BLOBS_AT_ONCE = 16
 
 
 class Admission:
-    def __init__(self, config: ClusterConfig, fleet: Fleet, probes: Probes, notes: Notes) -> None:
-        self._config, self._fleet, self._probes, self._notes = config, fleet, probes, notes
+    def __init__(self, config: ClusterConfig, fleet: Fleet, probes: Probes, tails: Tails, notes: Notes) -> None:
+        self._config, self._fleet, self._probes, self._tails, self._notes = config, fleet, probes, tails, notes
         self.waiting: dict[str, float] = {}
         """Until when each refused scan counts as waiting, by its name, the latest last."""
-        self._outlooks: dict[tuple[str, Luck], Outlook] = {}
-        self._inserted: set[Queued] = set()
-        """Re-runs that have passed others since the outlooks were made."""
-        self._outlooks_at_s = self._reordered_s = -math.inf
+        self._outlooks: dict[tuple[str, Luck | None], Outlook] = {}
+        self._outlooks_at_s = -math.inf
 
     def admit(
         self,
@@ -57,7 +55,6 @@ class Admission:
         earlier: list[Queued],
         reserved: Reserved,
         stored_bytes: Mapping[str, float],
-        unix_s: float,
         stalled: int,
         dry_run: bool,
     ) -> Place:
@@ -74,7 +71,7 @@ class Admission:
                     f"Group {scan.group!r} has {stalled} stalled scans. Cancel or delete those that were abandoned."
                 )
                 raise _refusal("scans", detail, (stalled + 1, MAX_STALLED_SCANS, "scans"), idle=False)
-            return self._check(scan, earlier, reserved, stored_bytes, unix_s)
+            return self._check(scan, earlier, reserved, stored_bytes)
         except Problem as problem:
             if problem.status == 429 and (advice := self._advice(scan, earlier, reserved)):
                 problem = Problem(429, problem.code, f"{problem.detail} {advice.text}", problem.extra | advice.fields)
@@ -91,75 +88,61 @@ class Admission:
 
     def expected_tail_s(self, scan: Queued, place: Place) -> float | None:
         with self._notes.surviving("forecasting"):
-            if outlook := self._outlook(scan, place.ahead, "lost_now"):
-                return round(outlook.tail_s([*place.ahead, scan]), 1)
+            return round(self._outlook(scan, place.ahead, "lost_now").tail_s([*place.ahead, scan]), 1)
         return None
 
     def time_left_s(self, scan: Queued, queue: list[Queued]) -> float | None:
         """As admission reckons it, so on the long side."""
         finish_s = math.inf
         with self._notes.surviving("forecasting"):
-            if scan in queue and (outlook := self._outlook(scan, queue, "lost_now")):
+            if scan in queue and self.workers_for(scan):
+                outlook = self._outlook(scan, queue, "lost_now")
                 finish_s = self._outlooks_at_s + outlook.forecasts(queue[: queue.index(scan) + 1])[-1].finish_s
         return round(max(0, finish_s - self._fleet.now_s), 1) if finish_s < math.inf else None
 
-    def reordered(self, queue: list[Queued]) -> list[Queued]:
-        """With a new place for one scan that has resumed or has outrun its rate.
+    def forget_outlooks(self) -> None:
+        self._outlooks_at_s = -math.inf
 
-        One that is still sending keeps its place. Only its surplus waits for those that would pass it.
-        """
-        now_s = self._fleet.now_s
-        due = [scan for scan in queue if scan.needs_a_place]
-        if not due or now_s - self._reordered_s < _REORDER_S + _KEPT_S_A_SCAN * len(queue):
-            return queue
-        scan = min(due, key=lambda scan: scan.reordered_s)
-        has_resumed, scan.has_resumed, scan.reordered_s = scan.has_resumed, False, now_s
-        scan.gives_way_to = set()
-        if len(queue) == 1 or not self._workers(scan):
-            return queue
-        self._reordered_s, self._outlooks_at_s = now_s, -math.inf
-        outlooks = self._all_outlooks(scan, queue)
-        reordering = Reordering(scan, queue, outlooks, now_s)
-        if has_resumed or not scan.paced_by.unsaved:
-            return reordering.after_resuming() if has_resumed else reordering.after_outrunning()
-        moved = reordering.after_outrunning()
-        scan.gives_way_to = {other.id for other in moved[queue.index(scan) : moved.index(scan)]}
-        return queue
+    def place_of(self, scan: Queued, queue: list[Queued]) -> Place:
+        """For one that some worker can run."""
+        outlook = functools.partial(self._outlook, scan, queue)
+        return Queueing(scan, queue, outlook, self._fleet, self._tails.waited_s).place()
 
-    def _workers(self, scan: Queued) -> list[WorkerReport]:
+    def workers_for(self, scan: Queued) -> list[WorkerReport]:
         return [w.report for w in self._fleet.workers_counted_on() if w.report.runs(scan.header.engine)]
 
-    def _outlook(self, scan: Queued, queue: list[Queued], luck: Luck) -> Outlook | None:
+    def _outlook(self, scan: Queued, queue: list[Queued], luck: Luck | None) -> Outlook:
+        """For a scan that some worker can run."""
         fleet, key = self._fleet, (scan.header.engine, luck)
         if fleet.now_s - self._outlooks_at_s > _KEPT_S_A_SCAN * len(queue) + _KEPT_S_A_WORKER * len(fleet.workers):
-            self._outlooks, self._outlooks_at_s, self._inserted = {}, fleet.now_s, set()
-        if key not in self._outlooks and (workers := self._workers(scan)):
-            self._outlooks[key] = Outlook(fleet, self._config, workers, queue, luck)
-        return self._outlooks.get(key)
+            self._outlooks, self._outlooks_at_s = {}, fleet.now_s
+        if key not in self._outlooks:
+            self._outlooks[key] = Outlook(fleet, self._config, self.workers_for(scan), queue, luck)
+        return self._outlooks[key]
 
     def _all_outlooks(self, scan: Queued, queue: list[Queued]) -> list[Outlook]:
-        return [outlook for luck in LUCKS if (outlook := self._outlook(scan, queue, luck))]
+        return [self._outlook(scan, queue, luck) for luck in LUCKS]
 
-    def _check(
-        self, scan: Queued, queue: list[Queued], reserved: Reserved, stored_bytes: Mapping[str, float], unix_s: float
-    ) -> Place:
-        if not (workers := self._workers(scan)):
+    def _check(self, scan: Queued, queue: list[Queued], reserved: Reserved, stored_bytes: Mapping[str, float]) -> Place:
+        if not (workers := self.workers_for(scan)):
             raise no_workers()
         if (running := len(_rivals(scan, queue))) >= MAX_ACTIVE_SCANS:
             raise _refusal("scans", f"{running} scans are running already.", (running + 1, MAX_ACTIVE_SCANS, "scans"))
         spare_bytes = self._check_room(scan, reserved, sum(stored_bytes.values()))
         with self._notes.surviving("forecasting"):
             outlooks = self._all_outlooks(scan, queue)
-            place = self._quick_place(scan, queue, outlooks, unix_s)
-            place = place or self._find_place(scan, queue, outlooks, unix_s)
+            place = self.place_of(scan, queue)
+            if any(outlook.late_s([*place.ahead, scan]) > 0 for outlook in outlooks):
+                raise self._too_late([*place.ahead, scan], outlooks)
+            senders = [other for other in place.behind if other.unsaved]
+            if senders and any(outlook.crowds_others([*place.ahead, *senders, scan]) for outlook in outlooks):
+                raise self._too_late([*place.ahead, *senders, scan], outlooks)
             self._check_archive([*place.ahead, scan], outlooks[0])
             if self._config.group_share < 1:
                 self._check_shares(scan, queue, place, outlooks[0], stored_bytes, spare_bytes)
-            self._inserted |= {scan} if scan.origin and place.behind and not place.delays_s else set()
             if scan.unsaved and outlooks[0].demand(scan).sums * len(workers) > _FILLS_A_WORKER:
-                self._outlooks_at_s = -math.inf  # The next scan must see whose memory this one takes.
-            is_live = not (scan.origin or scan.header.is_series)
-            return letting_through(scan, place, outlooks, self._fleet.now_s, unix_s) if is_live else place
+                self.forget_outlooks()  # The next scan must see whose memory this one takes.
+            return place
         raise unavailable("No forecast can be made, for an error in slicefarm. See the leader's log, and report it.")
 
     @property
@@ -178,36 +161,8 @@ class Admission:
             return all(outlook.late_s([*queue, other]) <= 0 for outlook in self._all_outlooks(scan, queue))
 
         with self._notes.surviving("forecasting"):
-            return advice_for(scan.declared, bool(scan.origin), fits) if self._workers(scan) else None
+            return advice_for(scan.declared, bool(scan.origin), fits) if self.workers_for(scan) else None
         return None
-
-    def _quick_place(self, scan: Queued, queue: list[Queued], outlooks: list[Outlook], unix_s: float) -> Place | None:
-        """For a burst of re-runs. Each that passes a long queue would have all of that forecast again for the next.
-
-        So those are taken to be at the back, where they cannot be passed, and their work counts against all who are.
-        """
-        inserted = [other for other in queue if other in self._inserted]
-        if not (scan.origin and inserted):
-            return None
-        as_forecast = [other for other in queue if other not in self._inserted] + inserted
-        for place in places(scan, as_forecast, outlooks, self._fleet, unix_s, fixed=self._inserted):
-            if all(outlook.late_s([*place.ahead, scan]) <= 0 for outlook in outlooks):
-                behind = set(place.behind)
-                return Place([other for other in queue if other not in behind], place.behind)
-        return None
-
-    def _find_place(self, scan: Queued, queue: list[Queued], outlooks: list[Outlook], unix_s: float) -> Place:
-        """The first place at which it is quick, or else the first at which it meets its deadline."""
-        usual, tried, fitting = outlooks[0], list[Queued](), list[Place]()
-        for place in places(scan, queue, outlooks, self._fleet, unix_s):
-            tried = [*place.ahead, scan]
-            if all(outlook.late_s(tried) <= 0 for outlook in outlooks):
-                if scan.origin or usual.tail_s(tried) <= usual.usable * USUAL_DEADLINE_S:
-                    return place
-                fitting.append(place)
-        if fitting:
-            return fitting[0]
-        raise self._too_late(tried, outlooks)
 
     def _too_late(self, scans: list[Queued], outlooks: list[Outlook]) -> Problem:
         scan = scans[-1]
@@ -247,7 +202,7 @@ class Admission:
 
     def _check_room(self, scan: Queued, reserved: Reserved, held_bytes: float = math.inf) -> float:
         """In memory and on disk. Returns the bytes that would be left on the stores."""
-        most_mb = max(worker.memory_bytes for worker in self._workers(scan)) / 1e6
+        most_mb = max(worker.memory_bytes for worker in self.workers_for(scan)) / 1e6
         if (row_mb := task_bytes(scan, 1) / 1e6) > most_mb:
             detail = f"No worker has the {row_mb:.0f} MB that one row needs."
             raise _refusal("memory", detail, (row_mb, most_mb, "MB"), idle=False)
@@ -291,9 +246,9 @@ class Admission:
     ) -> None:
         """A group that is alone may use everything.
 
-        Earlier scans go first, so a long queue of one group's would keep all others out, whatever its own deadlines.
+        No accepted scan is delayed, so one group's long queue would keep all others out, whatever its deadlines.
         It is held to the usual deadline; and while another group is waiting, to that on its share of the cluster.
-        A single long scan must fit its own deadline on that share, so that it has the time to let others pass.
+        A single scan that takes longer must be one without a deadline, which lets others pass.
         """
         now_s, share, group = self._fleet.now_s, self._config.group_share, scan.group
         waiting = {group_of(name) for name, until_s in self.waiting.items() if until_s > now_s} - {group}
@@ -313,12 +268,10 @@ class Admission:
         if own and (tail_s := outlook.tail_s([*own, scan], share if waiting else 1)) > USUAL_DEADLINE_S:
             detail = f"Group {group!r} has its share of the cluster in use, and other groups need the rest."
             raise _refusal("share", f"{detail} Wait for its earlier scans.", (tail_s, USUAL_DEADLINE_S, "s"), wait_s=5)
-        deadline_s = scan.declared.deadline_s
-        if deadline_s > USUAL_DEADLINE_S and (tail_s := outlook.tail_s([scan], share)) > deadline_s:
-            detail = (
-                f"Other groups use this cluster, and on its group's share this scan would take over {deadline_s:g} s."
-            )
-            raise _refusal("share", f"{detail} {remedies(scan)}", (tail_s, deadline_s, "s"), idle=False)
+        if scan.has_deadline and (tail_s := outlook.tail_s([scan])) > USUAL_DEADLINE_S:
+            detail = f"Other groups use this cluster, and this scan would keep them out for {tail_s:.0f} s."
+            advice = f"Give it a deadline_s of {MAX_DEADLINE_S:.0f}, so that theirs may go first."
+            raise _refusal("share", f"{detail} {advice}", (tail_s, USUAL_DEADLINE_S, "s"), idle=False)
 
     def _to_free_space(self) -> str:
         archive = "`slicefarm archive`" if self._config.archive_dir else "after configuring an archive_dir"

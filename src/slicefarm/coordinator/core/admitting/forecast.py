@@ -66,8 +66,10 @@ class Demand:
     """The share of the computing that can be done before the last frame."""
     in_order: float = 1
     """The share of the projections that can be added by then, since no frame before them is missing."""
+    parted: float = 0
+    """The share of its slices that can be returned before then."""
     stageable: float = 1
-    """The share of the frames that can be fetched before then."""
+    """The share of the frames that can be fetched by then."""
     search_s: float = 0
     sums: float = 0
     """The share of the workers' memory that all its rows would take."""
@@ -161,13 +163,13 @@ class Forecast:
             idle_s = sum(np.minimum(_TIMES_S, wait_s) for wait_s in sorted(demand.room_in_s)[: demand.workers])
             with_room_s = _TIMES_S - idle_s / demand.workers
             computed = flow.queue("memory", with_room_s, demand.computing_s, computed, demand.computed)
-        returned = flow.through(demand.returning, computed * begun, demand.returned)
+        returned = flow.through(demand.returning, computed * np.maximum(begun, demand.parted), demand.returned)
         tail_s = flow.finish_s - float(_TIMES_S[end])
         if unseen_s := float(self.unseen_s[end]):
             behind_it_s = unseen_s + Forecast.idle().then(demand).tail_s
             flow.waits_s["compute"] = flow.waits_s.get("compute", 0) + max(0, behind_it_s - tail_s)
             tail_s = max(tail_s, behind_it_s)
-        wanted = demand.sums * (1 - returned)
+        wanted = demand.sums * (1 - np.where(begun, returned, demand.returned))
         return Forecast(
             supplies_s=flow.supplies_s,
             free_memory=self.free_memory - wanted,
@@ -226,13 +228,6 @@ class Forecast:
     def _lending(self, wanted: Curve, for_s: float) -> Curve:
         lent: Curve = np.clip(self.free_memory, 0, wanted) * (for_s > _TIMES_S)
         return self.lendable + lent
-
-    def can_spare(self, work_s: NDArray[np.float64], due_s: float) -> bool:
-        """Whether the last scan is still finished in `due_s` if this much other work goes before it."""
-        if self.finish_s >= due_s:
-            return False
-        spare_s = self.supplies_s[:, _step_at(due_s)] - self.supplies_s[:, _step_at(self.finish_s) + 1]
-        return bool((work_s / np.maximum(spare_s, _NO_COST_S)).sum() <= 1)
 
 
 class _Flow:

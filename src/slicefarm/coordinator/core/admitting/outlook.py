@@ -4,20 +4,20 @@ There is an outlook for each kind of bad luck. In the first, the fastest worker 
 are like those seen lately. The second is the same, but each scan loses that worker's sums only at its last frame. In
 the third all machines run, but whatever is not known of a scan turns out badly: its first missing frame comes last,
 its data packs no better than it must, and a slow detector picks up its declared rate.
-With no luck at all, everything goes on as it does now.
+With no luck at all, everything goes on as it does now. That outlook counts on early parts.
+One more shows only what scans may cost each other. It is like that one, but all scans' busiest worker is the same.
 """
 
 import math
 import statistics
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import replace
-from typing import Literal, NamedTuple, get_args
+from typing import Literal, NamedTuple
 from weakref import WeakKeyDictionary
 
 import numpy as np
 from msgspec import UNSET, structs
-from numpy.typing import NDArray
 
 from slicefarm.coordinator.core.admitting.forecast import Demand, Forecast, Supply
 from slicefarm.coordinator.core.admitting.timetable import Timetable
@@ -28,6 +28,7 @@ from slicefarm.coordinator.core.costs import (
     USABLE,
     fewest_shares,
     fitting_rows,
+    goes_in_parts,
     task_bytes,
 )
 from slicefarm.coordinator.core.fleet import Fleet, Worker
@@ -44,10 +45,11 @@ from slicefarm.model.output import MAX_SIDE
 from slicefarm.model.placement import rack_to_spare
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import ScanSettings
-from slicefarm.model.sectors import MOST_SHIFT, assumed_center
+from slicefarm.model.sectors import LAST_PART, MOST_SHIFT, assumed_center
 
-Luck = Literal["lost_now", "lost_at_the_end", "bad_data"]
-LUCKS: tuple[Luck, ...] = get_args(Luck)
+Luck = Literal["lost_now", "lost_at_the_end", "bad_data", "same_worker"]
+LUCKS: tuple[Luck | None, ...] = "lost_now", "lost_at_the_end", "bad_data", None
+"""Those with which a scan must meet its deadline."""
 Shortage = tuple[float, float, str]
 """What is needed, what is available, and their unit."""
 
@@ -123,9 +125,14 @@ class Outlook:
         """The last one's."""
         return self.forecasts(scans, share)[-1].tail_s
 
-    def late_s(self, scans: list[Queued]) -> float:
+    def late_s(self, scans: list[Queued], waited_s: float = 0) -> float:
         """By how much the last one would be too late, with its slices or with saving its frames."""
-        return max(needed_s - allowed_s for needed_s, allowed_s in self._limits_s(scans))
+        (tail_s, most_tail_s), (saving_s, most_saving_s) = self._limits_s(scans)
+        return max(waited_s + tail_s - most_tail_s, saving_s - most_saving_s)
+
+    def crowds_others(self, scans: list[Queued]) -> bool:
+        """Whether the last one's frames would hold up the others', in whatever order they were."""
+        return self.bad_data and self._limits_s(scans)[1][1] == DELAY_S
 
     def may_fit_once_probed(self, scan: Queued) -> bool:
         """Whether it would meet its deadline alone, if all that probes can correct turned out to cost nothing."""
@@ -171,19 +178,6 @@ class Outlook:
     def _work_s(self, scans: list[Queued], supply: Supply) -> float:
         return sum(self.demand(scan).work_of(supply) for scan in scans)
 
-    def evicted_s(self, new: Queued, queue: list[Queued], passed: Collection[Queued]) -> NDArray[np.float64]:
-        """The most work that they would do again, as `Demand.work_s`, if the new scan had to take their memory."""
-        wanted = self.demand(new)
-        if not passed or self.forecasts(queue)[-1].free_memory[0] >= wanted.sums:
-            return 0 * wanted.work_s
-        redone_s, meanwhile_s = 0 * wanted.work_s, wanted.acquiring_s
-        for scan in (scan for scan in queue if scan in passed):
-            demand = self.demand(scan)
-            by_then = min(1 - demand.returned, sum(self._added(scan)) + meanwhile_s / demand.computing_s)
-            meanwhile_s = max(0, meanwhile_s - demand.computing_s * (1 - demand.computed))
-            redone_s = redone_s + replace(demand, computed=1 - by_then, returned=1).work_s if by_then else redone_s
-        return redone_s
-
     def archive_s(self, scan: Queued) -> float:
         """What is left of its reading, if that is from the archive."""
         settings = scan.volume_settings
@@ -201,6 +195,13 @@ class Outlook:
             if not lease.late:
                 added[worker] += len(scan.unpublished.intersection(lease.rows)) * lease.projections
         return [each / scan.settings.angles / scan.settings.slices for each in added.values()]
+
+    def _busiest_share(self, scan: Scan) -> float:
+        """Of its rows, on one worker."""
+        rows = Counter[Worker]()
+        for worker, lease in self._leases[scan.id]:
+            rows[worker] += len(lease.rows)
+        return max(rows.values(), default=0) / scan.settings.slices
 
     def _kept(self, scan: Queued) -> float:
         """The share of its adding that need not be done again."""
@@ -273,6 +274,11 @@ class Outlook:
         as_declared = self.bad_data or meters.stores_are_busy
         searches = len(set(sweep.values)) if sweep and sweep.moves_center else 1
         fills = tasks * task_bytes(scan, math.ceil(settings.slices / tasks)) / self._memory_bytes
+        counts_parts = self._luck in (None, "same_worker")
+        is_parted = counts_parts and isinstance(scan, Scan) and goes_in_parts(scan, meters.returning.rate)
+        if self._luck == "same_worker" and isinstance(scan, Scan):
+            computing_s *= max(unevenness, crowding, workers / tasks, workers * self._busiest_share(scan))
+            unevenness = crowding = 1
         back: Supply = "fetching" if meters.link_is_shared else "returning"
         return Demand(
             acquiring_s=len(scan.unsaved) / settings.fps if as_declared else scan.arrival.left_s * bool(scan.unsaved),
@@ -295,6 +301,7 @@ class Outlook:
             crowding=crowding,
             early=adding * (1 - lost),
             in_order=in_order,
+            parted=(1 - LAST_PART) * is_parted,
             stageable=in_order + staged,
             search_s=_SEARCH_S * searches * (settings.center is None),
             room_in_s=self._room_in_s(scan),

@@ -1,231 +1,174 @@
-"""Where in the queue a new scan may go. All that is scarce is then shared out in the queue's order.
+"""The one rule of the queue. All that is scarce is shared out in the queue's order.
 
-Scans go in the order of acceptance, except that a live scan passes re-runs. Nothing is passed unless it would still
-meet its deadline. One that has not sent a frame gives up only its slack for a lost machine. A small scan also
-passes large ones that have all their frames, until those have lost `_MOST_DELAY_S`. A tiny one that cannot do so yet
-keeps its place, and is let through by them as they end.
+Each scan has a time by which it will end, and the earliest goes first. A new scan goes ahead of those that end later,
+but only as far as their promises allow: none may become late, or lose more than `DELAY_S` to all later scans together.
+If it would be late at that place, it is refused. The time of a scan without a deadline is a day away.
+
+A scan that does not do as it was forecast gets its place again by the same rule. No other scan ever moves.
 """
 
-from collections.abc import Callable, Container, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field, replace
+import functools
+import math
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
 
-from slicefarm.coordinator.core.admitting.outlook import Outlook
-from slicefarm.coordinator.core.admitting.timetable import Timetable
+from slicefarm.coordinator.core.admitting.outlook import LUCKS, Luck, Outlook
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.costs import DELAY_S, task_bytes
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.leases.loads import Load
 from slicefarm.coordinator.core.queued import Queued
-from slicefarm.coordinator.core.scan import Scan
-from slicefarm.coordinator.core.series.series import Series
-from slicefarm.model.records import PATIENT_ORDER
-from slicefarm.model.scan import USUAL_DEADLINE_S
+from slicefarm.coordinator.core.series.series import Series, volumes_of
+from slicefarm.model.records import TIMED_ORDER
+from slicefarm.model.scan import MAX_DEADLINE_S
 
-_MOST_DELAY_S = 0.75 * DELAY_S
-"""By the forecast."""
-_MOST_FOR_TINY_S = 0.5
-"""Of that, for the scans that are let through."""
-_LARGER = 4
-"""Scans of about one size keep their order."""
+_SURE_SHARE = 0.75
+"""Delays are forecast on this share of the cluster, since it may be slower than it was measured."""
+_UNFELT_S = 0.1
+_STEP_S = 0.25
+"""Headers have a scan's delay in such steps, so that few of those who pass it cause a write."""
 
 
 @dataclass(frozen=True)
 class Place:
     ahead: list[Queued]
     behind: list[Queued]
-    """Both keep their order."""
-    delays_s: Mapping[Queued, float] = field(default_factory=dict)
-    """What some of those behind lose by letting a small scan pass. They give way to no other for that."""
-
-    lets_through: Mapping[Queued, float] = field(default_factory=dict)
-    """The same for those ahead that let it through, the nearest first."""
-
-    @classmethod
-    def of(cls, queue: list[Queued], behind: Container[Queued]) -> "Place":
-        return cls([scan for scan in queue if scan not in behind], [scan for scan in queue if scan in behind])
+    ends_in_s: float
+    delays_s: Mapping[Queued, float]
+    """What some of those behind will have lost to all later scans."""
 
 
-def places(
-    new: Queued,
-    queue: list[Queued],
-    outlooks: Sequence[Outlook],
-    fleet: Fleet,
-    unix_s: float,
-    fixed: Container[Queued] = (),
-) -> Iterator[Place]:
-    """Its usual place, and then the furthest forward that it may go if that is too slow. It passes no `fixed` scan."""
-    outlook, with_all_machines = outlooks[0], outlooks[-1]
+class Queueing:
+    """Of one scan, which may be in the queue already."""
 
-    def due_s(scan: Queued) -> float:
-        return outlook.usable * scan.declared.deadline_s - _waited_s(scan, fleet.now_s, unix_s)
+    def __init__(
+        self,
+        scan: Queued,
+        queue: list[Queued],
+        outlook: Callable[[Luck | None], Outlook],
+        fleet: Fleet,
+        waited_s: Callable[[Queued], float],
+    ) -> None:
+        self._scan, self._outlook, self._likely, self._fleet = scan, outlook, outlook(None), fleet
+        self._queue, self._others = queue, [other for other in queue if other is not scan]
+        self._is_new = len(self._others) == len(queue)
+        self._was_at = len(queue) if self._is_new else queue.index(scan)
+        self._waited_s = functools.cache(waited_s)
 
-    def without_memory_in_time(place: Place) -> list[Queued]:
-        """A live scan holds its memory until its last frame. These, or some behind them, cannot wait so long."""
-        ahead = [*place.ahead, new]
-        if not (new.unsaved and place.behind) or outlook.forecasts(ahead)[-1].free_memory[0] > 0:
-            return []
-        passed = zip(place.behind, outlook.forecasts(ahead + place.behind)[len(ahead) + 1 :], strict=True)
-        late = (end for end, (it, then) in enumerate(passed, 1) if not _is_sending(it) and then.tail_s > due_s(it))
-        return place.behind[: max(late, default=0)]
+    def place(self) -> Place:
+        """It moves up from the back, and keeps each step that is worth taking. It may be late even there."""
+        scan, others, delays_s = self._scan, self._others, dict[Queued, float]()
+        first = next((at for at in range(len(others)) if self._ends_later(at)), len(others))
+        place = len(others)
+        for at in reversed(range(len(others))):
+            if self._may_surely_pass(at):
+                place = at
+                continue
+            is_needed = self._late_s([*others[: at + 1], scan]) > 0
+            if at < first and not is_needed:
+                break
+            loss_s, gain_s = self._loss_and_gain_s(at)
+            if not self._may_take_from(at, is_needed):
+                lost_s = others[at].delayed_s  # One that it had passed before has been charged for that.
+                delays_s[others[at]] = lost_s + loss_s if at < self._was_at else max(lost_s, loss_s)
+            if delays_s.get(others[at], 0) > DELAY_S or self._makes_late(at):
+                break
+            if is_needed or self._keeps_place_before(at) or (self._ends_later(at) and loss_s <= gain_s + _UNFELT_S):
+                place = at
+        ahead, behind = others[:place], others[place:]
+        ends_in_s = self._likely.forecasts([*ahead, scan])[-1].finish_s if scan.has_deadline else MAX_DEADLINE_S
+        return Place(ahead, behind, ends_in_s, {other: delays_s[other] for other in behind if other in delays_s})
 
-    def keeps_up(follower: Queued, behind: Container[Queued]) -> bool:
-        """Each of its volumes has a deadline of its own, so the time of its end says nothing."""
-        ahead = [scan for scan in queue if scan is not follower and scan not in behind]
-        return outlook.tail_s([*ahead, new, follower]) < due_s(follower)
+    def _ends_later(self, at: int) -> bool:
+        """Each is taken alone, and scans of about one length keep their order."""
+        scan, other = self._scan, self._others[at]
+        if (scan.has_deadline and not other.has_deadline) or self._keeps_place_before(at):
+            return True
+        return self._alone_s(other) > self._alone_s(scan) + float(self._likely.demand(scan).work_s.max())
 
-    def passing(patient: set[Queued], silent: set[Queued]) -> Place:
-        behind, work_s = set(silent), outlook.demand(new).work_s + outlook.evicted_s(new, queue, patient)
-        for scan, forecast in reversed(list(zip(queue, outlook.forecasts(queue)[1:], strict=True))) if patient else ():
-            if scan in patient and (
-                keeps_up(scan, behind) if _followed(scan) else forecast.can_spare(work_s, due_s(scan))
-            ):
-                behind.add(scan)
-            elif scan not in silent:
-                work_s = work_s + outlook.demand(scan).work_s
-        return Place.of(queue, behind.difference(without_memory_in_time(Place.of(queue, behind))))
+    def _alone_s(self, scan: Queued) -> float:
+        return self._likely.forecasts([scan])[-1].finish_s
 
-    # One that is acquiring keeps its place, since it holds memory.
-    saved = [scan for scan in queue if not _is_sending(scan) and scan not in fixed]
-    patient = {scan for scan in saved if scan.origin or (scan.header.is_patient and scan.group != new.group)}
-    usual = Place(queue, []) if new.origin else passing(patient, set())
-    if not fixed and (quick := _before_large_ones(new, usual, outlooks, fleet, due_s)):
-        yield quick
-    yield usual
-    long_jobs = {scan for scan in saved if scan.group != new.group and scan.declared.deadline_s > USUAL_DEADLINE_S}
-    silent = set() if fleet.meters.stores_are_busy else set(_silent(new, queue))
-    silent = silent and _with_time_to_spare(silent, new, queue, with_all_machines)
-    if new.origin or long_jobs - patient or silent:
-        yield passing(patient | long_jobs, silent)
+    def _keeps_place_before(self, at: int) -> bool:
+        """That one was accepted to be behind it."""
+        return at >= self._was_at and self._others[at].header.number > self._scan.header.number
 
+    def _may_take_from(self, at: int, is_needed: bool) -> bool:
+        """Whether only that one's deadline is a limit. An earlier scan is no later work, even after it has stalled."""
+        scan, other = self._scan, self._others[at]
+        takes_back = scan.has_resumed and is_needed and other.header.number > scan.header.number
+        return not other.has_deadline or takes_back or self._keeps_place_before(at)
 
-def _before_large_ones(
-    new: Queued, usual: Place, outlooks: Sequence[Outlook], fleet: Fleet, due_s: Callable[[Queued], float]
-) -> Place | None:
-    queue, outlook = {each.id: each for each in usual.ahead + usual.behind if isinstance(each, Scan)}, outlooks[0]
-    own, ahead, delays_s = outlook.demand(new), usual.ahead.copy(), dict[Queued, float]()
-    own_s = _own_s(new, outlooks)
-    if own_s > _MOST_DELAY_S or not ahead or _is_sending(ahead[-1]) or outlook.tail_s([*ahead, new]) < _MOST_DELAY_S:
-        return None
-    forecasts, loads = outlook.forecasts(ahead), (Load(worker, queue) for worker in fleet.workers_in_use())
-    full = [load for load in loads if load.free_bytes < task_bytes(new, 1)]
-    while ahead and not _is_sending(scan := ahead[-1]) and outlook.demand(scan).work_s.max() > _LARGER * own_s:
-        evicted_s = _eviction_s(scan, full)
-        may_wait = scan.declared.deadline_s > USUAL_DEADLINE_S or scan.delayed_s + own_s + evicted_s <= _MOST_DELAY_S
-        if not (may_wait and forecasts[len(ahead)].can_spare(own.work_s, due_s(scan) - evicted_s)):
-            break
-        delays_s[ahead.pop()] = own_s + evicted_s
-    return Place(ahead, usual.ahead[len(ahead) :] + usual.behind, delays_s) if delays_s else None
+    def _may_surely_pass(self, at: int) -> bool:
+        """A short cut for long queues, which needs no forecast of the two in either order."""
+        if self._keeps_place_before(at):
+            return self._late_s(self._queue[: at + 2]) <= 0
+        other = self._others[at]
+        has_a_day = self._scan.has_deadline and not other.has_deadline
+        return has_a_day and self._waited_s(other) + self._one_by_one_s < _SURE_SHARE * MAX_DEADLINE_S
 
+    @functools.cached_property
+    def _one_by_one_s(self) -> float:
+        return sum(self._outlook("lost_now").forecasts([each])[-1].finish_s for each in (*self._others, self._scan))
 
-def letting_through(new: Queued, place: Place, outlooks: Sequence[Outlook], now_s: float, unix_s: float) -> Place:
-    """With other groups' large scans just ahead that can spare it the time. Tiny ones may be between them."""
-    outlook, own_s, delays_s = outlooks[0], _own_s(new, outlooks), dict[Queued, float]()
-    for scan, forecast in reversed(list(zip(place.ahead, outlook.forecasts(place.ahead)[1:], strict=True))):
-        if scan.let_through_by:
-            continue
-        spare_s = outlook.usable * scan.declared.deadline_s - _waited_s(scan, now_s, unix_s) - forecast.tail_s
-        is_large = isinstance(scan, Scan) and outlook.demand(scan).work_s.max() > _LARGER * _MOST_FOR_TINY_S
-        if not (is_large and scan.group != new.group) or scan.delayed_s + own_s > min(_MOST_FOR_TINY_S, spare_s):
-            break
-        delays_s[scan] = own_s
-    return replace(place, lets_through=delays_s)
+    def _late_s(self, scans: list[Queued]) -> float:
+        """The last one's, with the worst kind of bad luck."""
+        waited_s = 0 if self._is_new and scans[-1] is self._scan else self._waited_s(scans[-1])
+        return max(self._outlook(luck).late_s(scans, waited_s) for luck in LUCKS)
 
+    def _makes_late(self, at: int) -> bool:
+        *ahead, other = self._others[: at + 1]
+        return self._late_s([*ahead, self._scan, other]) > max(0, self._late_s([*ahead, other]) + _UNFELT_S)
 
-def _own_s(new: Queued, outlooks: Sequence[Outlook]) -> float:
-    """What it will take, and not what it might."""
-    demands = (each.demand(new) for each in outlooks)
-    return min(max(float(it.work_s.max()), it.computing_s * max(it.unevenness, it.crowding)) for it in demands)
+    def _loss_and_gain_s(self, at: int) -> tuple[float, float]:
+        """That one's and its own, if it goes just before that one and not just after."""
+        (*ahead, other), scan, crowded = self._others[: at + 1], self._scan, self._outlook("same_worker")
+        before, after = (crowded.forecasts([*ahead, *some, other], _SURE_SHARE)[-1] for some in ([], [scan]))
+        loss_s = max(0, after.tail_s - before.tail_s, after.finish_s - before.finish_s)
+        evicted_s = self._evicted_s(other)
+        if other.unsaved and not other.has_stopped and evicted_s is not None:
+            evicted_s = math.inf  # Its rows would be dealt out again to whichever workers had room.
+        gain_s = crowded.tail_s([*ahead, other, scan], _SURE_SHARE) - crowded.tail_s([*ahead, scan], _SURE_SHARE)
+        return loss_s + (evicted_s or 0), gain_s
 
+    def _evicted_s(self, other: Queued) -> float | None:
+        """The most that one worker would have to add again of that one, if any must make room. No forecast has that."""
+        redone_s, volumes = list[float](), set(volumes_of(other))
+        for load, short_bytes in self._short_of_memory:
+            speed, own_s = load.worker.report.speed.on(other.sweep), 0.0
+            for lease in sorted(load.of_scans(volumes), key=lambda lease: lease.done):
+                own_s += (short_bytes > 0) * speed.adding_s(other.volume_settings, len(lease.rows), lease.projections)
+                short_bytes -= load.bytes_of(lease)
+            redone_s += [own_s] * bool(load.of_scans(volumes))
+        return max(redone_s, default=None)
 
-def _eviction_s(scan: Queued, full: list[Load]) -> float:
-    """The most that one of these workers would have to add again of the scan, to make room for another."""
-    redone_s = [0.0]
-    for load in full:
-        if isinstance(scan, Scan) and (leases := load.of_scans({scan})):
-            least = min(leases, key=lambda lease: lease.done)
-            speed = load.worker.report.speed.on(scan.sweep)
-            redone_s.append(speed.adding_s(scan.settings, len(least.rows), least.projections))
-    return max(redone_s)
-
-
-def take_place(new: Queued, place: Place, catalog: Catalog) -> list[Queued]:
-    """Accepts the scan, and returns those that were newly moved back.
-
-    Patient scans have orders above all others, so passing any number of them needs no write to the ledger.
-    """
-    if new.origin and not place.behind:
-        catalog.accept(new, patient=True)
-        return []
-    for scan in place.ahead:
-        if scan.header.is_patient:
-            catalog.change_header(scan, order=catalog.next_order())
-    catalog.accept(new)
-    new.let_through_by = [scan.id for scan in place.lets_through]
-    for scan, delay_s in place.lets_through.items():
-        scan.delayed_s += delay_s
-    for scan in (scan for scan in place.behind if scan in place.delays_s):
-        scan.delayed_s += place.delays_s[scan]
-        if not scan.header.is_patient:
-            catalog.change_header(scan, order=catalog.next_order())
-    moved = [scan for scan in place.behind if not (scan.header.is_patient or scan in place.delays_s)]
-    first = min([PATIENT_ORDER, *(scan.header.order for scan in catalog.active() if scan.header.is_patient)])
-    for order, scan in enumerate(moved, first - len(moved)):
-        catalog.change_header(scan, order=order)
-    return moved
+    @functools.cached_property
+    def _short_of_memory(self) -> list[tuple[Load, float]]:
+        """The workers that lack room for an even share of it, each with what it lacks."""
+        scans = {volume.id: volume for other in self._others for volume in volumes_of(other)}
+        loads = [Load(worker, scans) for worker in self._fleet.workers_in_use()]
+        share_bytes = task_bytes(self._scan, math.ceil(self._scan.volume_settings.slices / max(1, len(loads))))
+        return [(load, share_bytes - load.free_bytes) for load in loads if load.free_bytes < share_bytes]
 
 
-def take_order(before: list[Queued], after: list[Queued], catalog: Catalog) -> list[Queued]:
-    """Returns the scans that get new orders. A patient one that is now ahead of a live one is no longer patient."""
-    first = next((place for place, scan in enumerate(after) if scan is not before[place]), len(after))
-    last = max((place for place, scan in enumerate(after) if not scan.header.is_patient), default=0)
-    for scan in (moved := after[first : last + 1]):
-        catalog.change_header(scan, order=catalog.next_order())
-    return moved
+def make_way(place: Place, unix_s: float, catalog: Catalog) -> int:
+    """Returns the `order` for that place: its time, but between those of its neighbours."""
+    own = TIMED_ORDER + round(1000 * (unix_s + min(place.ends_in_s, MAX_DEADLINE_S)))
+    own = min([own, *(other.header.order - 1 for other in place.behind[:1])])
+    order = own = max([own, *(other.header.order + 1 for other in place.ahead[-1:])])
+    for other in place.behind:
+        other.delayed_s, order = place.delays_s.get(other, other.delayed_s), max(order + 1, other.header.order)
+        delayed_s = _STEP_S * math.ceil(round(other.delayed_s / _STEP_S, 2))
+        if (order, delayed_s) != (other.header.order, other.header.delayed_s):
+            catalog.change_header(other, order=order, delayed_s=delayed_s)
+    return own
 
 
-def _is_sending(scan: Queued) -> bool:
-    return bool(scan.unsaved) and not scan.has_stopped
-
-
-def _followed(rerun: Queued) -> Queued | None:
-    return rerun.source if isinstance(rerun, Series) and rerun.awaits_frames else None
-
-
-def _waited_s(scan: Queued, now_s: float, unix_s: float) -> float:
-    """The leader's own clock starts again at a takeover."""
-    since_accepted_s = unix_s - scan.header.accepted_at if scan.origin and scan.header.accepted_at else 0
-    waited_s = max(now_s - scan.silent_since_s, since_accepted_s)
-    if isinstance(scan, Series) and (source := _followed(scan)):  # As long as its oldest volume has had its frames.
-        timetable = Timetable.of(scan)
-        age_s = now_s - source.silent_since_s + max(0, timetable.due * timetable.stride_s - timetable.next_end_s)
-        return min(waited_s, age_s) if timetable.due else 0
-    return waited_s
-
-
-def _with_time_to_spare(silent: set[Queued], new: Queued, queue: list[Queued], outlook: Outlook) -> set[Queued]:
-    """Those that meet their deadlines behind the new scan and all the others, even if their frames begin now."""
-    able, work_s = set[Queued](), outlook.demand(new).work_s
-    for scan, forecast in reversed(list(zip(queue, outlook.forecasts(queue)[1:], strict=True))):
-        demand = outlook.demand(scan)
-        if scan in silent and forecast.can_spare(
-            work_s, demand.acquiring_s + outlook.usable * scan.declared.deadline_s
-        ):
-            able.add(scan)
-        else:
-            work_s = work_s + demand.work_s
-    if not able or outlook.forecasts([*queue, new])[-1].free_memory[0] >= 0:
-        return able
-    # They would also have to wait for memory, which only a new forecast shows.
-    moved = [*(scan for scan in queue if scan not in able), new, *(scan for scan in queue if scan in able)]
-    late = (outlook.late_s(moved[:end]) > 0 for end in range(len(moved) - len(able) + 1, len(moved) + 1))
-    return set() if any(late) else able
-
-
-def _silent(new: Queued, queue: list[Queued]) -> Iterator[Queued]:
-    """Other groups' scans with no frame: those that are overdue, and for a group with nothing running, all but one."""
-    groups, newcomer = set[str](), all(scan.group != new.group for scan in queue)
+def forget_past_delays(queue: list[Queued], catalog: Catalog) -> None:
+    """A series that has caught up, with no later scan ahead of it, has lost nothing of the volumes to come."""
+    latest = 0
     for scan in queue:
-        if scan.group != new.group and len(scan.unsaved) == scan.frames:
-            if not scan.arrival.flowing or (newcomer and scan.group in groups):
-                yield scan
-            groups.add(scan.group)
+        if scan.delayed_s and isinstance(scan, Series) and latest < scan.header.number and scan.keeps_up:
+            scan.delayed_s = 0
+            catalog.change_header(scan, delayed_s=0)
+        latest = max(latest, scan.header.number)

@@ -6,8 +6,7 @@ from slicefarm.coordinator.core.costs import Costs
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.leases.staffing import Staffing
 from slicefarm.coordinator.core.queued import Queued
-from slicefarm.coordinator.core.scan import Scan
-from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.series.series import Series, volumes_of
 
 _EVERY_S, _STUCK_S, _SEARCHING_S = 1.0, 30.0, 90.0
 _SLICES_AT_ONCE = 4
@@ -34,8 +33,8 @@ class Headway:
         before, self._marks, self.stuck, self._at_s = self._marks, {}, [], now_s
         held, queue = fleet.leases_by_scan(), self._staffing.moving_scans() if fleet.workers_in_use() else []
         time_is_taken = memory_is_taken = False
-        for scan in sorted(queue, key=lambda scan: scan.rescue):
-            leases = [(each, lease) for each in _volumes_of(scan) for _, lease in held[each.id]]
+        for scan in queue:
+            leases = [(each, lease) for each in volumes_of(scan) for _, lease in held[each.id]]
             done = scan.final_slices, sum(sum(lease.done) for _, lease in leases)
             mark, is_due = before.get(scan.id, _Mark(done, now_s)), _has_its_frames(scan)
             is_excused = not is_due or time_is_taken or (memory_is_taken and not leases)
@@ -52,11 +51,7 @@ class Headway:
         return _SLICES_AT_ONCE * costs.returning_s + _SEARCHING_S * (settings.center is None)
 
 
-def _volumes_of(scan: Queued) -> list[Scan]:
-    return [*scan.open.values()] if isinstance(scan, Series) else [scan] if isinstance(scan, Scan) else []
-
-
 def _has_its_frames(scan: Queued) -> bool:
     """Or one of its volumes has."""
     is_whole_series = isinstance(scan, Series) and not (scan.source or scan).unsaved
-    return is_whole_series or any(not volume.unsaved for volume in _volumes_of(scan))
+    return is_whole_series or any(not volume.unsaved for volume in volumes_of(scan))

@@ -103,7 +103,7 @@ class Leasing:
         for progress in report.tasks:
             if lease := worker.leases.get(task := progress.task):
                 if progress.projections < lease.projections:
-                    self._catalog.leasable[task.scan_id].queued.overran_s = self._fleet.now_s
+                    self._catalog.leasable[task.scan_id].queued.is_off_course = True
                 lease.progress = progress
             elif (
                 task not in worker.revoked
@@ -152,8 +152,8 @@ class Leasing:
                 pacer = scan.paced_by
                 sender = pacer.arrival if pacer.unsaved else None
                 scan.arrival.observe(self._fleet.now_s, len(scan.unsaved), pacer.saved_projections, sender)
-                if pacer.arrival.has_just_lost and not (scan.has_stopped or self._fleet.meters.stores_are_busy):
-                    scan.overran_s = self._fleet.now_s
+                has_lost = pacer.arrival.has_just_lost and not (scan.has_stopped or self._fleet.meters.stores_are_busy)
+                scan.is_off_course |= has_lost or scan.arrival.has_just_gained
                 if not isinstance(scan, Scan):
                     continue
                 judge_spilling(scan, self._fleet)
@@ -164,8 +164,7 @@ class Leasing:
         scans = [scan for scan in active if isinstance(scan, Scan) and not scan.failures.verdict]
         scans = [scan for scan in scans if not self._staffing.is_held_back(scan)]
         stand_ins = [scan for scan in self._catalog.restoring.values() if not scan.failures.verdict]
-        held = self._fleet.leases_by_scan()
-        queue = sorted(scans + stand_ins, key=lambda scan: self._place(scan, held[scan.id]))
+        queue = sorted(scans + stand_ins, key=lambda it: (it.blocked, not it.is_suspect, it.place, it.first_projection))
         grants = first_come(queue, self._fleet, self._containing)
         with self._notes.surviving("judging leases"):
             queued = queued_volumes(queue, self._fleet)
@@ -199,15 +198,11 @@ class Leasing:
         """It has no leases yet."""
         volume.dealt_s = self._fleet.now_s
         volume.arrival.observe(self._fleet.now_s, len(volume.unsaved), volume.saved_projections)
-        if self._is_passed(volume) or self._staffing.is_held_back(volume):
-            return  # It gets only what a round of scheduling leaves.
+        if self._staffing.is_held_back(volume):
+            return
         for worker, task in deal(volume, self._fleet, self._catalog.leasable):
             worker.leases[task], volume.leased_as_cold = Lease(Progress(task), worker.report), volume.is_cold
             self.wake([worker])
-
-    def _is_passed(self, volume: Volume) -> bool:
-        rescue, order, _ = volume.order_of((), scans := self._catalog.open)
-        return order > volume.header.order or any(scan.rescue < rescue for scan in scans.values())
 
     def _volumes_to_watch(self) -> Iterator[Volume]:
         """Most of those that are one task are final before judging them could tell anything."""
@@ -219,10 +214,6 @@ class Leasing:
             is_one_task = [len(lease.rows) for _, lease in held[volume.id]] == [volume.settings.slices]
             if not is_one_task or volume.unsaved or self._fleet.now_s - volume.dealt_s > LATENCY_S:
                 yield volume
-
-    def _place(self, scan: Scan, leases: list[tuple[Worker, Lease]]) -> tuple[object, ...]:
-        sound = (lease.progress for _, lease in leases if not lease.late)
-        return scan.blocked, not scan.is_suspect, scan.order_of(sound, self._catalog.open), scan.first_projection
 
     def grant_search(self, scan: Scan) -> None:
         if scan.header.phase == "active":
@@ -251,7 +242,7 @@ class Leasing:
             return
         name = worker.report.name
         if scan.failures.add(name, failure, scan.unpublished, self._able_names(scan), self._fleet.now_s):
-            scan.queued.overran_s = self._fleet.now_s
+            scan.queued.is_off_course = True
             self._counters["failed_tasks"] += 1
             text = f"{failure.task} of {scan.name!r} failed on {name!r}: {failure.error}"
             self._notes.add("task_failed", text, logging.WARNING, scan=scan.name, worker=name)

@@ -75,10 +75,10 @@ class Load:
         return [lease for lease in self._leases if self._scans[lease.task.scan_id] in scans]
 
     def make_room(self, needed_bytes: int, lenders: list[Lease]) -> tuple[Task, ...]:
-        """Takes the memory, and returns the tasks that must go for it. Those that have done least go first."""
+        """Takes the memory, and returns the tasks that must go. The last scan's go first, the least done first."""
         self.held_bytes += needed_bytes
         evicted = []
-        for lease in sorted(lenders, key=lambda lease: lease.done):
+        for lease in sorted(lenders, key=lambda lease: (-self._scans[lease.task.scan_id].header.order, lease.done)):
             if self.free_bytes < 0:
                 self._leases.remove(lease)
                 self.held_bytes -= self.bytes_of(lease)

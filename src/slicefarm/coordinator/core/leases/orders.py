@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.previews import spare_bytes_per_s
-from slicefarm.coordinator.core.queued import Containing, Queued
+from slicefarm.coordinator.core.queued import Containing
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.engines import version_in
 from slicefarm.model.messages.work import Task
@@ -19,7 +19,6 @@ from slicefarm.model.scan import group_of
 def orders_for(
     worker: Worker,
     open_scans: ChainMap[str, Scan],
-    queue: Mapping[str, Queued],
     fleet: Fleet,
     term: str,
     containing: Containing,
@@ -30,7 +29,7 @@ def orders_for(
         """Of a scan's tasks, the one that is furthest along goes first, so that its slices can set out."""
         scan, progress = scans[task.scan_id], worker.leases[task].progress
         unawaited = not scan.awaited or scan.awaited.keys().isdisjoint(task.rows)
-        return scan.blocked, scan.order_of([progress], queue), unawaited, scan.first_projection, -progress.projections
+        return scan.blocked, scan.place, unawaited, scan.first_projection, -progress.projections
 
     scans = {task.scan_id: open_scans[task.scan_id] for task in worker.leases}
     worker.leases = {task: worker.leases[task] for task in sorted(worker.leases, key=urgency)}

@@ -81,8 +81,7 @@ def schedule(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Gra
         deal = _Deal(scan, [(loads[worker], lease) for worker, lease in held[scan.id]], fleet.link_bytes_per_s())
         if scan in waiting and any(load.ready_s < scan.arrival.left_s + LOOKAHEAD_S for load in loads.values()):
             takers = [loads[w] for w in _takers(scan, fleet, waiting[scan], held[scan.id]) if w not in set_apart]
-            later = [other for other in scans[place + 1 :] if not _only_gives_way(other, scan)]
-            grants += deal.share_out(waiting[scan], takers, task_rows, sum(backlog_s.values()), later)
+            grants += deal.share_out(waiting[scan], takers, task_rows, sum(backlog_s.values()), scans[place + 1 :])
         deal.add_to_loads()
         if scan.is_suspect:
             set_apart.update((w for w, _ in held[scan.id]), (g.worker for g in grants if g.task.scan_id == scan.id))
@@ -113,14 +112,6 @@ def _takers(scan: Scan, fleet: Fleet, rows: WaitingRows, leases: list[tuple[Work
     trusted = scan.failures.least_failed(able, lambda worker: worker.report.name, fleet.now_s)
     quick = [worker for worker in trusted if worker.is_prompt and worker.report.boot not in scan.pacing.shunned_s]
     return quick or ([] if rows.held_by_late else trusted)
-
-
-def _only_gives_way(scan: Scan, to: Scan) -> bool:
-    """It waits, but keeps its place, and so its memory. A rescued scan may take that of one that has overrun."""
-    own = scan.queued
-    is_waiting = not own.has_overrun if to.queued.rescue < own.rescue else bool(own.gives_way_to)
-    is_waiting |= scan.id in to.queued.let_through_by
-    return is_waiting and scan.header.order < to.header.order
 
 
 def _on_link(loads: Iterable[Load]) -> int:

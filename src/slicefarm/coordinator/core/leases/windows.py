@@ -26,8 +26,6 @@ from slicefarm.model.speed import CORE_BYTES_PER_S
 FULL = 0.8
 """Below this share of its rate something else is slow, and later scans may each keep one transfer a worker going."""
 _CATCHING_UP = 4
-_LANE = 0.5
-"""Of the window, for a tiny scan that earlier ones let through. It comes on top of theirs."""
 _MOST_WINDOWS = 3
 _ENDING_S = 1.5
 """From then on a scan's sectors follow each other faster than its workers report."""
@@ -113,8 +111,7 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack, reserved_by
         sizes, budget = waiting[scan.id, way], 0 if fleet.meters.link_is_shared else way
         # A team's sums end together, and the first few to say so must not set the window of all.
         workers = (not way and sum(map(bool, sizes))) or len(sizes) or 1
-        lane_bytes = _LANE * WINDOW_S * rates[way] if scan.queued.let_through_by else 0
-        granted = max(max(left_bytes[budget], lane_bytes) / workers, float(has_room[way]))
+        granted = max(left_bytes[budget] / workers, float(has_room[way]))
         needed_bytes = math.fsum(sizes)
         if not (way or scan.unsaved) and max(sizes, default=0) < WINDOW_S * CORE_BYTES_PER_S:
             needed_bytes, unheard_bytes = max(0, needed_bytes - unheard_bytes), max(0, unheard_bytes - needed_bytes)

@@ -210,6 +210,11 @@ class Series(Queued):
         return self._course.volumes.limit - self._course.volumes.done
 
     @property
+    def keeps_up(self) -> bool:
+        """Its frames still come, and no volume has had its own for over about a second."""
+        return self.awaits_frames and self.volumes_due * self.declared.windowing.stride < self.declared.fps
+
+    @property
     def awaits_frames(self) -> bool:
         """Its own, or those of the series that it follows."""
         owner = self.source or self
@@ -312,6 +317,11 @@ class Series(Queued):
 
     def recipe(self) -> Recipe:
         return replace(super().recipe(), settings=self.centered)
+
+
+def volumes_of(scan: Queued) -> list[Scan]:
+    """Those that workers may have."""
+    return [*scan.open.values()] if isinstance(scan, Series) else [scan] if isinstance(scan, Scan) else []
 
 
 def new_scan(name: str, header: Header, settings: ScanSettings, origin: Origin | None = None) -> Queued:

@@ -71,7 +71,7 @@ def test_a_centre_far_from_its_guess_makes_no_other_scan_late():
     assert stage.tails_s["h/small"] < 60 and wide.state == "complete"
 
 
-def test_early_parts_leave_the_link_to_a_scan_whose_deadline_is_near():
+def test_early_parts_leave_the_link_to_a_scan_that_was_accepted_to_end_before_them():
     stage = Stage(workers=3, link_mb_s=4)
     wide = stage.accept("g/wide", settings(120, 1024, 400, fps=8, center=512, flats=2, deadline_s=200))
     stage.save(wide, list(wide.unsaved)[:10])
@@ -80,8 +80,6 @@ def test_early_parts_leave_the_link_to_a_scan_whose_deadline_is_near():
     waiting = {"early_bytes": {wide.id: 10**8}, "waiting_bytes": {wide.id: (0, 0), small.id: (0, 5e6)}}
     stage.workers = dict.fromkeys(stage.workers, waiting)
     stage.wait(1)
-    assert stage.farm.fleet.windows_of(small).returning <= 1
-    stage.wait(8)
     assert stage.farm.fleet.windows_of(small).returning > 1e5 and not stage.farm.fleet.windows_of(wide).early
 
 
@@ -99,7 +97,7 @@ def test_no_scan_is_passed_while_the_forecasts_hold():
     scans = [stage.stream(f"g{s}/a", settings(12, 256, 250, fps=200, deadline_s=s)) for s in (60, 50, 37)]
     while stage.farm.catalog.active():
         stage.run(0.5)
-        assert {scan.rescue for scan in scans} == {math.inf}
+        assert stage.farm.catalog.active() == [scan for scan in scans if not scan.header.ended]
 
 
 def test_a_later_scans_readers_pass_an_earlier_scans_slices_for_only_a_moment():
@@ -128,16 +126,28 @@ def test_a_rerun_that_is_likely_to_be_summed_twice_must_have_the_time_for_that()
     assert stage.rerun("g/phase", source, deadline_s=48, **phase)
 
 
-def test_a_rescued_scan_passes_none_that_is_sending_as_it_declared():
+def test_sums_that_begin_again_delay_no_scan_that_is_sending_as_it_declared():
     stage = BusyStage(3, gups=0.01)
     long = stage.stream("g/long", settings(12, 256, 1500, fps=18))
-    steady = stage.stream("i/steady", settings(3, 256, 200, fps=3))
-    small = stage.stream("h/small", settings(6, 256, 100, fps=3, deadline_s=10))
+    stage.stream("i/steady", settings(3, 256, 200, fps=3))
+    stage.stream("h/small", settings(6, 256, 100, fps=3, deadline_s=10))
     stage.run(30)
     stage.begin_sums_again(long)
-    while small.rescue == math.inf:
-        stage.run(0.1)
-        assert not small.header.ended
-    assert steady.unsaved and steady.rescue <= small.rescue < long.rescue
     stage.run(100)
-    assert stage.tails_s["h/small"] < 10
+    assert stage.tails_s["h/small"] < 10 and max(stage.tails_s["i/steady"], stage.tails_s["g/long"]) < 2
+
+
+@pytest.mark.parametrize(("deadline_s", "first"), [(30, "h/later"), (600, "g/twice")])
+def test_a_second_pass_gives_way_only_to_save_a_deadline_and_a_new_leader_keeps_that_order(deadline_s, first):
+    stage = BusyStage(3, gups=0.01)
+    twice = stage.begin(stage.accept_first("g/twice", settings(12, 256, 1500, fps=25, deadline_s=600)))
+    stage.run(55)
+    stage.stream("h/later", settings(12, 256, 150, fps=15, deadline_s=deadline_s))
+    stage.run(4.8)
+    assert stage.farm.catalog.active()[0] is twice
+    stage.begin_sums_again(twice)
+    stage.run(1)
+    stage.settle()
+    stage.fail_over()
+    stage.wait(2)
+    assert stage.farm.catalog.active()[0].name == first

@@ -61,6 +61,7 @@ describe it as it is.
 - [reruns](reruns.md): Why a re-run is a scan, and who searches for a centre.
 - [previews](previews.md): Previews without flats or a centre, and the overview.
 - [admission](admission.md): One measured model of every resource.
+- [one-queue](one-queue.md): One rule in place of passing, reordering and rescues.
 - [scheduling](scheduling.md): Scheduling mixed traffic, and judging slow workers.
 - [teams](teams.md): The fewest workers for each scan.
 - [windows](windows.md): Granting the link before bytes move, and the stores' capacity.

@@ -313,12 +313,12 @@ The last column gives files under `tests`, and each entry names the tests themse
 | Operate | `outside/newer_python_cannot_read_bucket` | fixed | [newer-python-cannot-read-bucket](bugs/upkeep/newer-python-cannot-read-bucket.md) | `archive/test_s3.py` |
 | Operate | `outside/hung_bucket_keeps_store_from_stopping` | fixed | [hung-bucket-keeps-store-from-stopping](bugs/upkeep/hung-bucket-keeps-store-from-stopping.md) | `system/test_archive_on_s3.py` |
 | Admit, first | `admission/fast_series_delays_others` | fixed | [fast-series-delays-others](bugs/series/fast-series-delays-others.md) | `coordinator/test_standing.py` |
-| Admit, first | `admission/reader_of_later_scan_takes_the_link` | fixed | [reader-takes-the-link](bugs/clients/reader-takes-the-link.md) | `coordinator/test_rescues.py` |
-| Admit | `admission/sectors_take_the_link_unforeseen` | fixed | [unforeseen-work-goes-first](bugs/admission/unforeseen-work-goes-first.md) | `coordinator/test_rescues.py` |
-| Admit | `admission/second_pass_delays_others` | fixed | [unforeseen-work-goes-first](bugs/admission/unforeseen-work-goes-first.md) | `coordinator/test_rescues.py` |
-| Admit | `sectors/second_pass_misses_the_deadline` | fixed for phase retrieval with closing flats | [second-pass-misses-the-deadline](bugs/admission/second-pass-misses-the-deadline.md) | `coordinator/test_rescues.py` |
-| Admit | `admission/frames_of_zeros_delay_others` | fixed | [unforeseen-work-goes-first](bugs/admission/unforeseen-work-goes-first.md) | `coordinator/test_rescues.py` |
-| Admit | `admission/slow_cold_scan_delays_others` | fixed | [unforeseen-work-goes-first](bugs/admission/unforeseen-work-goes-first.md) | `coordinator/test_rescues.py` |
+| Admit, first | `admission/reader_of_later_scan_takes_the_link` | fixed | [reader-takes-the-link](bugs/clients/reader-takes-the-link.md) | `coordinator/test_overruns.py` |
+| Admit | `admission/sectors_take_the_link_unforeseen` | fixed | [unforeseen-work-goes-first](bugs/admission/unforeseen-work-goes-first.md) | `coordinator/test_overruns.py` |
+| Admit | `admission/second_pass_delays_others` | fixed | [unforeseen-work-goes-first](bugs/admission/unforeseen-work-goes-first.md) | `coordinator/test_overruns.py` |
+| Admit | `sectors/second_pass_misses_the_deadline` | fixed for phase retrieval with closing flats | [second-pass-misses-the-deadline](bugs/admission/second-pass-misses-the-deadline.md) | `coordinator/test_overruns.py` |
+| Admit | `admission/frames_of_zeros_delay_others` | fixed | [unforeseen-work-goes-first](bugs/admission/unforeseen-work-goes-first.md) | `coordinator/test_overruns.py` |
+| Admit | `admission/slow_cold_scan_delays_others` | fixed | [unforeseen-work-goes-first](bugs/admission/unforeseen-work-goes-first.md) | `coordinator/test_overruns.py` |
 | Admit | A62, of the kind: Work that no forecast has goes first: early sectors, second passes, restarted sums, and a scan that lost time | fixed | [upgrade-mixes-two-engines](bugs/recovery/upgrade-mixes-two-engines.md) | `coordinator/test_new_engine.py`, `upgrade/test_under_load.py` |
 | Admit | `admission/series_with_gaps_delays_others` | fixed | [series-forecast-as-even-load](bugs/series/series-forecast-as-even-load.md) | `coordinator/test_series_forecasts.py` |
 | Admit | `admission/overlapping_windows_are_late` | fixed | [series-forecast-as-even-load](bugs/series/series-forecast-as-even-load.md) | `coordinator/test_series_forecasts.py` |
@@ -391,7 +391,7 @@ The last column gives files under `tests`, and each entry names the tests themse
 | Further | One sender's projections completed a scan with another's flats | partly fixed | [flats-of-another-sender](bugs/engine/flats-of-another-sender.md) | `detector/test_two_senders.py` |
 | Further | A followed scan was cancelled for an encoder's jitter | fixed | [follow-cancels-for-jitter](bugs/files/follow-cancels-for-jitter.md) | `system/test_following.py` |
 | Further | A follower could not carry on with its own scan | fixed | [follower-cannot-rejoin](bugs/files/follower-cannot-rejoin.md) | `system/test_watching.py`, `sources/test_endings.py` |
-| Further | A re-run that followed a fast series starved another scan | fixed | [follower-of-fast-series-starves-others](bugs/series/follower-of-fast-series-starves-others.md) | `coordinator/test_series_rescues.py` |
+| Further | A re-run that followed a fast series starved another scan | fixed | [follower-of-fast-series-starves-others](bugs/series/follower-of-fast-series-starves-others.md) | `coordinator/test_series_overruns.py` |
 | Further | `export --frames` of a series disowned its own file, or did not wait | fixed | [frames-of-a-series-export](bugs/series/frames-of-a-series-export.md) | `export/test_series_faults.py` |
 | Further | The exported frames of some rows lost their height and their skips | fixed | [frames-of-some-rows](bugs/series/frames-of-some-rows.md) | `export/test_stacks.py`, `export/test_series_faults.py` |
 | Further | A fresh file was said to have changed | fixed | [fresh-file-called-changed](bugs/files/fresh-file-called-changed.md) | `sources/test_guarded_settings.py` |
@@ -403,7 +403,7 @@ The last column gives files under `tests`, and each entry names the tests themse
 | Further | A ripple in the stage's speed hid an ignored trigger | fixed | [ignored-trigger-hidden-by-speed-ripple](bugs/bridges/ignored-trigger-hidden-by-speed-ripple.md) | `bridges/test_order.py` |
 | Further | Partly blocked views and some runs of flats were summed | partly fixed | [jumps-were-summed](bugs/engine/jumps-were-summed.md) | `engine/test_jumps.py`, `worker/test_same_bytes_as_reconstruct.py` |
 | Further | A large etcd ledger could not be backed up | fixed | [large-ledger-cannot-be-backed-up](bugs/ledger/large-ledger-cannot-be-backed-up.md) | `ledger/test_snapshot.py` |
-| Further | A series' late flat freed a backlog that made another scan late | fixed | [late-flat-hides-series-backlog](bugs/series/late-flat-hides-series-backlog.md) | `coordinator/test_series_rescues.py` |
+| Further | A series' late flat freed a backlog that made another scan late | fixed | [late-flat-hides-series-backlog](bugs/series/late-flat-hides-series-backlog.md) | `coordinator/test_series_overruns.py` |
 | Further | The client did not wait for a series' first `latest` volume | fixed | [latest-volume-is-not-awaited](bugs/series/latest-volume-is-not-awaited.md) | `system/test_series.py` |
 | Further | The leader could leave for a standby that was out of reach | fixed | [leader-leaves-for-a-standby-out-of-reach](bugs/ledger/leader-leaves-for-a-standby-out-of-reach.md) | `system/test_health.py` |
 | Further | A re-run with another scan's flats lost its darks | fixed | [lender-without-darks](bugs/engine/lender-without-darks.md) | `coordinator/test_derived_settings.py` |
@@ -415,7 +415,7 @@ The last column gives files under `tests`, and each entry names the tests themse
 | Further | New rights or times were taken for new contents | fixed | [new-rights-taken-for-a-change](bugs/files/new-rights-taken-for-a-change.md) | `system/test_watching.py`, `detector/test_changing_files.py` |
 | Further | A scan in a spool of 0.7.0 got a dark level of zero | fixed | [old-spool-drops-previous-darks](bugs/bridges/old-spool-drops-previous-darks.md) | `bridges/test_previous.py` |
 | Further | A wrong export of 0.9.0 passed for a sound one | fixed | [old-wrong-export-is-vouched-for](bugs/series/old-wrong-export-is-vouched-for.md) | `export/test_stacks.py`, `export/test_series.py` |
-| Further | A series whose first flat came late counted as overrun for good | fixed | [overrun-for-good](bugs/series/overrun-for-good.md) | `coordinator/test_series_rescues.py` |
+| Further | A series whose first flat came late counted as overrun for good | fixed | [overrun-for-good](bugs/series/overrun-for-good.md) | `coordinator/test_series_overruns.py` |
 | Further | A segment with very large records was never repaired or archived | fixed | [oversized-segment-is-never-repaired](bugs/series/oversized-segment-is-never-repaired.md) | `coordinator/test_containment.py` |
 | Further | An overview gave NaN for rows that had come | fixed | [overview-gave-nan-for-rows-that-came](bugs/clients/overview-gave-nan-for-rows-that-came.md) | `client/test_requests.py` |
 | Further | The page took a volume's last projection for its series' | fixed | [page-misnames-the-last-projection](bugs/series/page-misnames-the-last-projection.md) | `web/test_stalled_series.py` |
@@ -477,8 +477,8 @@ The last column gives files under `tests`, and each entry names the tests themse
 | Further | A stale declaration cut a series short | fixed | [stale-declaration-ends-a-series](bugs/series/stale-declaration-ends-a-series.md) | `system/test_clearing.py` |
 | Further | Starved stores broke a series' forecast | fixed | [starved-stores-break-series-forecast](bugs/series/starved-stores-break-series-forecast.md) | `coordinator/test_series_admission.py` |
 | Further | Two statuses hid what a scan was doing | fixed | [statuses-of-waiting-scans](bugs/series/statuses-of-waiting-scans.md) | `coordinator/test_series_forecasts.py`, `coordinator/test_history.py` |
-| Further | A takeover forgot that a series had outrun its rate | fixed | [takeover-forgets-a-surplus](bugs/series/takeover-forgets-a-surplus.md) | `coordinator/test_series_rescues.py` |
-| Further | A new leader forgot which scans had overrun their forecasts | fixed | [takeover-forgets-overruns](bugs/series/takeover-forgets-overruns.md) | `coordinator/test_series_rescues.py`, `coordinator/test_failures.py` |
+| Further | A takeover forgot that a series had outrun its rate | fixed | [takeover-forgets-a-surplus](bugs/series/takeover-forgets-a-surplus.md) | `coordinator/test_series_overruns.py` |
+| Further | A new leader forgot which scans had overrun their forecasts | fixed | [takeover-forgets-overruns](bugs/series/takeover-forgets-overruns.md) | `coordinator/test_series_overruns.py`, `coordinator/test_failures.py` |
 | Further | tensorstore could not read a link | tried, and undone. The reader causes it | [tensorstore-cannot-read-links](bugs/clients/tensorstore-cannot-read-links.md) | none |
 | Further | A test read the workers' figures before they were reported | fixed | [test-read-figures-early](bugs/checks/test-read-figures-early.md) | `system/test_layers.py` |
 | Further | More tests that could fail by chance | fixed | [tests-that-did-not-wait](bugs/checks/tests-that-did-not-wait.md) | `system/test_faulty_worker.py`, `system/test_restored_archive.py` |
@@ -487,7 +487,7 @@ The last column gives files under `tests`, and each entry names the tests themse
 | Further | A series' time steps were assumed to begin again | fixed | [time-steps-assumed-to-begin-again](bugs/series/time-steps-assumed-to-begin-again.md) | `sources/test_parts.py` |
 | Further | A trial called the nodes that had joined its original | fixed | [trial-calls-joined-nodes](bugs/recovery/trial-calls-joined-nodes.md) | `coordinator/test_moves.py`, `system/test_members.py` |
 | Further | Two drafts could get the same room in a pack | fixed | [two-drafts-in-one-room](bugs/admission/two-drafts-in-one-room.md) | `store/test_drafts.py` |
-| Further | Two promises on overload had been narrowed | open, since the promises conflict | [two-promises-were-narrowed](bugs/admission/two-promises-were-narrowed.md) | `known_issues/test_sharing.py`, `coordinator/test_rescues.py` |
+| Further | Two promises on overload had been narrowed | open, since the promises conflict | [two-promises-were-narrowed](bugs/admission/two-promises-were-narrowed.md) | `known_issues/test_sharing.py`, `coordinator/test_overruns.py` |
 | Further | A script that left its client open could crash at its end | fixed | [unclosed-client-crashes](bugs/clients/unclosed-client-crashes.md) | `client/test_exit.py` |
 | Further | A native module called functions that it had not declared | fixed | [undeclared-calloc](bugs/files/undeclared-calloc.md) | the build |
 | Further | A manifest that the archive did not give was taken for damaged | fixed | [unreadable-manifest-taken-for-damaged](bugs/upkeep/unreadable-manifest-taken-for-damaged.md) | `system/test_restored_archive.py` |

@@ -58,9 +58,6 @@ OPEN_BUGS = {
             "test_two_clusters_on_four_cores_each_get_over_the_loss_of_a_machine_in_the_promised_times"
         ),
     ],
-    "Deadlines go before places in the queue": [
-        Plain("test_sharing.py::test_a_resumed_scan_that_has_all_its_frames_runs_only_within_its_groups_share"),
-    ],
     "Scans that would fit can be refused": [
         Plain("test_long_runs.py::test_two_overloaded_clusters_on_five_cores_refuse_no_work_that_fits"),
         Plain("test_long_runs.py::test_no_scan_that_would_fit_is_refused"),

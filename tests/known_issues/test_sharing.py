@@ -14,7 +14,6 @@ from tests.coordinator.test_history import with_history
 from tests.coordinator.test_measuring import stores_work
 from tests.coordinator.test_segments import WINDOW, records_of
 from tests.coordinator.test_series_admission import series as series_settings
-from tests.coordinator.test_shares import resumed_beyond_their_places, worked_on
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.store.test_gate import first_scans_share
 
@@ -45,15 +44,6 @@ def test_a_first_scan_is_refused_if_the_network_will_leave_the_stores_too_little
         fresh.accept("g/a", flood)
     with the_bug():
         assert not fresh.farm.catalog.active()
-
-
-@open_bug
-def test_a_resumed_scan_that_has_all_its_frames_runs_only_within_its_groups_share(monkeypatch):
-    stage, paused, _ = resumed_beyond_their_places(monkeypatch, "ggh")
-    stage.save(paused[0])
-    stage.wait(1)
-    with the_bug():
-        assert paused[0].id not in worked_on(stage)
 
 
 @open_bug

@@ -12,4 +12,4 @@
 
 **Cost.** Such a re-run needs a longer deadline, even if one pass turns out to be enough.
 
-**Test.** `test_a_rerun_that_is_likely_to_be_summed_twice_must_have_the_time_for_that` in `tests/coordinator/test_rescues.py`.
+**Test.** `test_a_rerun_that_is_likely_to_be_summed_twice_must_have_the_time_for_that` in `tests/coordinator/test_overruns.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Behind a full link, only a later scan's first few awaited slices come early.
 
-**Test.** `test_a_later_scans_readers_pass_an_earlier_scans_slices_for_only_a_moment` in `tests/coordinator/test_rescues.py`.
+**Test.** `test_a_later_scans_readers_pass_an_earlier_scans_slices_for_only_a_moment` in `tests/coordinator/test_overruns.py`.

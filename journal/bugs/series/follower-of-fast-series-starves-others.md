@@ -10,4 +10,4 @@
 
 **Cost.** A follower's volumes that are ahead of their time may be late, like the series' own.
 
-**Tests.** `test_the_surplus_of_a_fast_series_waits_for_a_later_scan_in_its_follower_too` and `test_a_follower_loses_time_with_its_source` in `tests/coordinator/test_series_rescues.py`.
+**Tests.** `test_the_surplus_of_a_fast_series_waits_for_a_later_scan_in_its_follower_too` and `test_a_follower_loses_time_with_its_source` in `tests/coordinator/test_series_overruns.py`.

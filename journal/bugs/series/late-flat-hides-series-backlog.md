@@ -12,4 +12,4 @@
 
 **Cost.** The series' backlog may be later still. The rescued scan may use half of its deadline. A new leader does not know of earlier overruns.
 
-**Test.** `test_the_backlog_that_a_late_flat_frees_gives_way_to_a_scan_that_was_accepted_meanwhile` in `tests/coordinator/test_series_rescues.py`. Its first draft passed without the fix: its series fell silent, which is an overrun too.
+**Test.** `test_the_backlog_that_a_late_flat_frees_gives_way_to_a_scan_that_was_accepted_meanwhile` in `tests/coordinator/test_series_overruns.py`. Its first draft passed without the fix: its series fell silent, which is an overrun too.

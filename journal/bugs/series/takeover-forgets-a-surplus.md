@@ -12,4 +12,4 @@
 
 **Not covered.** Other overruns were forgotten until [a later fix](takeover-forgets-overruns.md): sums begun again, a late flat's backlog, and a burst that only made up for a late start.
 
-**Test.** `test_a_new_leader_knows_whether_a_series_is_ahead_of_its_rate` in `tests/coordinator/test_series_rescues.py`.
+**Test.** `test_a_new_leader_knows_whether_a_series_is_ahead_of_its_rate` in `tests/coordinator/test_series_overruns.py`.

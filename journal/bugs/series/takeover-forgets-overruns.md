@@ -13,7 +13,7 @@
 **Cost.** One write for each overrun that affects a further scan, and 18 bytes in each header. A leader of 0.9.0 ignores the field and drops it when it writes the header.
 Sums that begin again in the seconds without a leader are seen by nobody. That scan gives way only if it can spare the time, as after any other fault.
 
-**Tests.** `test_a_late_flats_backlog_still_gives_way_after_a_takeover` and `test_a_new_leader_knows_whether_a_series_lost_time_since_a_scan_was_accepted`, in `tests/coordinator/test_series_rescues.py`.
+**Tests.** `test_a_late_flats_backlog_still_gives_way_after_a_takeover` and `test_a_new_leader_knows_whether_a_series_lost_time_since_a_scan_was_accepted`, in `tests/coordinator/test_series_overruns.py`.
 
 ## Failed tasks were no overrun
 

@@ -1,0 +1,63 @@
+# One rule for the queue
+
+## The problem
+
+Scans went in the order of acceptance, with six rules of passing, three of reordering, and rescues. Each was added for one bug. Together they broke the fifth promise on purpose:
+any live scan passed a re-run, and other groups passed any scan with a deadline over 60 s. Ten small scans cost such a job 6.5 s, where 2 are promised.
+The rescues also forecast the whole queue in three orders every 0.3 s, and the lane for tiny scans was lost at a takeover.
+
+## The rule
+
+Each scan has a time by which it will end, and the earliest goes first. A new scan moves up from the back, one scan at a time, and each step is forecast in both orders.
+It stops at a scan that would become late, or would have lost over 2 s in all. A scan that does not do as it was forecast takes the same walk again. `admitting/queueing.py` has all of it.
+
+| Option | Verdict |
+|---|---|
+| Sort by each scan's deadline | Not built. Nearly all deadlines are 60 s, so this is the order of last frames, and any later scan may cost an earlier one most of a minute |
+| Let later scans use up the slack between a scan's forecast and its time | Not built. Forecasts leave out a worker, so slack grows as a scan runs, and using it is a real delay |
+| Sort by times that slide with the detector, volume by volume | Not built. The forecast has a series at one place, so admission would judge another order than the one that runs |
+| Blame any scan that has passed its time | Not built. When the whole cluster slows, the first scan passes its time first, and would give way to later ones |
+| **Charge each scan the difference that a passing scan makes** | Chosen |
+
+The time is the header's `order`, in milliseconds, kept between its neighbours'. So a scan goes anywhere with one write. Orders lie above 2^50, where release 0.10.0 keeps their sequence and does not count on from them.
+What a scan has lost is in its header in steps of 0.25 s, which is at most eight writes.
+
+## The conflicts
+
+| Between | Decided |
+|---|---|
+| An accepted re-run or long job, and later scans that want to get in | The accepted one. Later scans wait or are refused |
+| The same, if it has a `deadline_s` of 86,400 | It has asked to wait. `submit`, `watch` and `rerun` have always said that this way, and without it one re-run of a series would shut out every detector for an hour |
+| A long job, and other groups that have not come yet | Beside other groups, a job of over a minute must have no deadline. That replaces the rule that it fit on its share |
+| A scan that is declared and silent, and another group | The declared one, until it stalls after 15 s. The limits on shares then hold its group back |
+| A scan that sums again, and a later one that would be late | The later one, whose forecast still holds |
+| A resumed scan with all its frames, and its group's share | Its deadline |
+
+## What random traffic showed
+
+Fourteen scans of random shapes, rates and deadlines were offered to three or six workers of `BusyStage`, half of the time with short memory. Each seed ran again with only its first one, three and six scans, and the tails were compared.
+
+FIGURES
+
+- **The fluid hid the busiest worker.** A live scan had all its rows on one of three workers, and took 47% of it. Seven later scans passed it, each at almost no cost to the cluster as a whole, and it lost 2.8 s. Losses are now forecast as if all scans' busiest worker were the same.
+- **Sums that have not begun are not free to evict.** A scan whose flats came last lost its memory for nothing, got it back on half the workers, and had twice the tail. So a sending scan is not passed for its memory, and the last in the queue gives its memory up first.
+- **Early parts were in no forecast.** The rescues made up for that. The likely outlook now has them, so it sees what passing costs a scan whose sectors fill the link.
+- **A store's CPU serves frames in no order.** Passing let a scan skip the check that it holds up nobody's frames. It is now made behind all senders.
+
+## Tests that changed
+
+Most tests of the rescues pass as they were, in `test_overruns.py`. `Stage.accept_first` makes a scan that nobody may pass.
+
+| Tests | Change | Why |
+|---|---|---|
+| Forecasts behind an earlier scan: two in `test_admission.py`, four in `test_series_forecasts.py`. `two_scans` in `test_progress.py`, the choked worker in `test_judge.py`, the sender that catches up | The earlier scan cannot be passed. The assertions stay | The small scan would now pass, and be accepted |
+| All of `test_series_overruns.py`, three in `test_overruns.py`, the failing series in `test_failures.py`, the surplus in `test_judge.py`, first frames that come at once | They assert the order, the tails, or that a place is judged again | They read fields of the old rules. A new leader no longer knows of time that was lost before, since that is in the order already |
+| Early parts leave the link | The small scan has it at once, and not after 8 s | It ends first |
+| A live scan passes an urgent re-run, one with a deadline of 30 s, or a follower. A burst passes a backlog. Small scans pass one with a deadline of 600 s | They pass only those without a deadline. The others are checked to lose under 2 s | The first conflict |
+| A small scan does not pass one that is sending. Only so many tiny ones are let through. A small scan is refused beside a series without a deadline | It passes, unless it would take the memory. The large one's tail is checked | The rule |
+| Three on scans that were only declared | They keep another group out until they stall | The fourth conflict |
+| A long job needs a deadline that its share can meet. A group is held to its share while another waits | It needs none. The second's backlog has deadlines | The second and third conflicts |
+| Only a fast sender's surplus waits | The whole scan is passed, and both end in time | No scan has two places now |
+| A storm of refusals | 12 forecasts for each, where it was 5, and up to five of the queue, where it was two | Each refusal tries one step forward, and there are more outlooks |
+| The expected failure on a rush | Plain. The small scans may be refused | It asked for 6.5 s of work before a 39 s job at a cost of 2 s |
+| The expected failures on a sending scan's place, and on a resumed scan's share | Removed. The first's tails are checked in `test_overruns.py`, and `test_shares.py` has the second as decided | The last two conflicts |

@@ -134,9 +134,6 @@ class Admission:
             place = self.place_of(scan, queue)
             if any(outlook.late_s([*place.ahead, scan]) > 0 for outlook in outlooks):
                 raise self._too_late([*place.ahead, scan], outlooks)
-            senders = [other for other in place.behind if other.unsaved]
-            if senders and any(outlook.crowds_others([*place.ahead, *senders, scan]) for outlook in outlooks):
-                raise self._too_late([*place.ahead, *senders, scan], outlooks)
             self._check_archive([*place.ahead, scan], outlooks[0])
             if self._config.group_share < 1:
                 self._check_shares(scan, queue, place, outlooks[0], stored_bytes, spare_bytes)

@@ -130,10 +130,6 @@ class Outlook:
         (tail_s, most_tail_s), (saving_s, most_saving_s) = self._limits_s(scans)
         return max(waited_s + tail_s - most_tail_s, saving_s - most_saving_s)
 
-    def crowds_others(self, scans: list[Queued]) -> bool:
-        """Whether the last one's frames would hold up the others', in whatever order they were."""
-        return self.bad_data and self._limits_s(scans)[1][1] == DELAY_S
-
     def may_fit_once_probed(self, scan: Queued) -> bool:
         """Whether it would meet its deadline alone, if all that probes can correct turned out to cost nothing."""
         lacks_cores = self._meters.starvation.holds or self._meters.store_cores.rate < 1

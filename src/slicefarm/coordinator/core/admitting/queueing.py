@@ -65,7 +65,7 @@ class Queueing:
                 place = at
                 continue
             is_needed = self._late_s([*others[: at + 1], scan]) > 0
-            if at < first and not is_needed:
+            if (at < first and not is_needed) or self._holds_up_its_frames(at):
                 break
             loss_s, gain_s = self._loss_and_gain_s(at)
             if not self._may_take_from(at, is_needed):
@@ -115,6 +115,14 @@ class Queueing:
         """The last one's, with the worst kind of bad luck."""
         waited_s = 0 if self._is_new and scans[-1] is self._scan else self._waited_s(scans[-1])
         return max(self._outlook(luck).late_s(scans, waited_s) for luck in LUCKS)
+
+    def _holds_up_its_frames(self, at: int) -> bool:
+        """Where stores are short, their CPU keeps no order, and a detector that has waited is slow to catch up."""
+        if not (other := self._others[at]).unsaved or other.has_stopped or at >= self._was_at:
+            return False
+        waits_s = self._likely.forecasts([*self._others[: at + 1], self._scan])[-1].saving_waits_s
+        is_held_up = self._fleet.meters.stores_are_busy and other.arrival.is_slipping
+        return bool(self._scan.unsaved) and (is_held_up or sum(waits_s.values()) > _UNFELT_S)
 
     def _makes_late(self, at: int) -> bool:
         *ahead, other = self._others[: at + 1]

@@ -324,6 +324,21 @@ def test_a_job_of_one_bundle_leaves_the_other_cores_to_later_jobs():
     assert [chunk.job.task.start for chunk in iter(lambda: conveyor.next_compute(Speed(1e12)), None)] == [0, 0, 16, 16]
 
 
+def test_chunks_go_out_until_every_seat_has_a_step_waiting():
+    conveyor, adding = wide_conveyor(2, (0, 48), (48, 64)), []
+
+    def hand_out():
+        while chunk := conveyor.next_compute(Speed(1e12), adding=adding):
+            adding.append(chunk)
+        return [(chunk.job.task.start, chunk.seats) for chunk in adding]
+
+    assert hand_out() == [(0, [0, 1, 0]), (0, [0, 1, 0])]
+    adding[0].seats.remove(0)
+    assert len(hand_out()) == 2, "Both cores have enough."
+    adding[0].seats.remove(1)
+    assert hand_out()[2:] == [(48, [1])], "The first job's slower core holds up no other."
+
+
 @pytest.mark.parametrize(
     ("cores", "tasks", "heights"),
     [

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import copy
 import hashlib
+import itertools
 import math
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -114,11 +115,19 @@ class Computer:
         """Of the whole worker."""
         return time.process_time() + sum(fork.cpu_s for fork in self._forks)
 
-    async def add(self, chunk: ComputeChunk[Pixels]) -> None:
+    async def add(self, chunk: ComputeChunk[Pixels], on_free_seat: Callable[[], object] = bool) -> None:
         """Chunks are added in the order of these calls."""
+
+        async def ended(piece: _Piece, step: Future[float]) -> float:
+            elapsed_s = await asyncio.wrap_future(step)
+            if piece.is_bundle and len(chunk.seats) > 1:  # Else the chunk's own end says so.
+                chunk.seats.remove(self._seats.index(piece.turns))
+                on_free_seat()
+            return elapsed_s
+
         if chunk.is_first or chunk.job not in self._pieces:
             self._pieces[chunk.job] = self._new_pieces(chunk.job)
-        job, elapsed_s = chunk.job, sum(await asyncio.gather(*map(asyncio.wrap_future, self._submit(chunk))))
+        job, elapsed_s = chunk.job, sum(await asyncio.gather(*itertools.starmap(ended, self._submit(chunk).items())))
         elapsed_s /= self._cores if self._pieces[job][0].is_bundle else 1
         work = len(job.exact_rows or job.task.rows), len(chunk.frames) * (chunk.kind == "projections")
         updates = job.as_summed.updates(*work)
@@ -201,7 +210,7 @@ class Computer:
         ]
         return own or [_Piece(job.task.rows, _Turns(self.for_steps) if job.settings.steps else self._team_turns)]
 
-    def _submit(self, chunk: ComputeChunk[Pixels]) -> list[Future[float]]:
+    def _submit(self, chunk: ComputeChunk[Pixels]) -> dict[_Piece, Future[float]]:
         """Awaited rows go first. Closing flats are much work for each piece, so those rows do not wait for others'."""
 
         def step(add: Callable[..., float], piece: _Piece) -> Future[float]:
@@ -209,10 +218,10 @@ class Computer:
 
         awaited, pieces = chunk.job.scan.awaited, self._pieces[chunk.job]
         others = [piece for piece in pieces if awaited.isdisjoint(piece.rows)]
-        steps = [step(self._add, piece) for piece in pieces if piece not in others]
+        steps = {piece: step(self._add, piece) for piece in pieces if piece not in others}
         if not (steps and chunk.is_last and chunk.kind == "flats"):
-            return steps + [step(self._add, piece) for piece in others]
-        steps += [piece.turns.submit(float) for piece in others]  # Their earlier chunks must have ended.
+            return steps | {piece: step(self._add, piece) for piece in others}
+        steps |= {piece: piece.turns.submit(float) for piece in others}  # Their earlier chunks must have ended.
         for piece in others:
             piece.behind = step(self._add_behind, piece)
         return steps

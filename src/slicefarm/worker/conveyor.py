@@ -6,7 +6,8 @@ everywhere. Each stage serves the most urgent job that it can, so a job that wai
 
 import itertools
 import math
-from collections.abc import Callable, Mapping
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Generic, TypeVar
@@ -36,8 +37,8 @@ _CHUNKS_IN_STAGING = 8
 _USUAL_CHUNK_ANGLES, _MOST_CHUNK_ANGLES = 64, 512
 _LEAST_BANDS_A_STORE, _ENOUGH_BYTES_A_STORE = 4, 1 << 18
 """A chunk takes a request to most stores. So if a small window made it any smaller, it would add to their work."""
-_LONGEST_STEP_S = 0.15
-"""A more urgent job waits for at most two such steps: the one that runs, and the one queued behind it."""
+_LONGEST_STEP_S, _STEPS_A_SEAT = 0.15, 2
+"""A step waits behind each that runs, so the cores never wait for the event loop. A more urgent job waits for both."""
 _NEARLY_IDLE, _CALIBRATING_S = 0.1, 2.0
 
 
@@ -61,6 +62,8 @@ class ComputeChunk(Generic[Pixels]):
     is_last: bool = False
     """Of a pass over the job's frames."""
     first_position: int = 0
+    seats: list[int] = field(default_factory=list)
+    """One for each of its steps that has not ended. A team's step has them all."""
 
 
 @dataclass(eq=False)
@@ -176,28 +179,34 @@ class Conveyor(Generic[Pixels]):
             job.rests_until_s = now_s + RETRY_S
         job.transfer_ended(fetch.began_s, now_s, in_vain=not frames)
 
-    def next_compute(self, speed: Speed, with_steps: bool = False) -> ComputeChunk[Pixels] | None:
-        """Chunks must be added in the order in which they are handed out. A job with steps has one under way."""
-        for job in self.jobs.values():
-            if bool(job.settings.steps) != with_steps or (with_steps and job.computing):
-                continue
-            coming = job.order[(start := job.position + job.computing) : start + job.chunk_angles]
-            if job.seats and job.computing > job.chunk_angles:  # Other jobs can use the other cores.
-                continue
-            if coming and coming[0][1] in job.staged and job.computable:
-                if not start:
-                    seat_bundles(job, self.jobs.values(), self._settings)
-                affordable = int(_LONGEST_STEP_S / speed.adding_s(job.as_summed, len(job.task.rows), 1))
-                if not job.seats:
-                    affordable = min(affordable, max(LEAST_CHUNK_ANGLES, _CHUNK_BYTES // job.band_bytes))
-                elif not self._settings.gups:  # Each bundle pays the interpreter for each step.
-                    affordable = max(affordable, _USUAL_CHUNK_ANGLES)
-                kind, alike = next(itertools.groupby(coming[: max(1, affordable)], key=lambda frame: frame[0]))
-                ready = itertools.takewhile(job.staged.__contains__, (position for _, position in alike))
-                frames = [job.staged[position] for position in ready]
-                job.computing += len(frames)
-                return ComputeChunk(job, kind, frames, not start, start + len(frames) == len(job.order), coming[0][1])
-        return None
+    def next_compute(
+        self, speed: Speed, with_steps: bool = False, adding: Iterable[ComputeChunk[Pixels]] = ()
+    ) -> ComputeChunk[Pixels] | None:
+        """Chunks must be added in the order in which they are handed out.
+
+        They go out, the most urgent first, until every seat that could have work has a step behind the one that runs.
+        """
+        steps = Counter(seat for chunk in adding for seat in chunk.seats)
+        ready = [job for job in self.jobs.values() if bool(job.settings.steps) == with_steps and job.can_add_more]
+        if not any(steps[seat] < _STEPS_A_SEAT for job in ready for seat in self._seats_of(job)):
+            return None
+        job = ready[0]
+        if not (start := job.position + job.computing):
+            seat_bundles(job, self.jobs.values(), self._settings)
+        affordable = int(_LONGEST_STEP_S / speed.adding_s(job.as_summed, len(job.task.rows), 1))
+        if not job.seats:
+            affordable = min(affordable, max(LEAST_CHUNK_ANGLES, _CHUNK_BYTES // job.band_bytes))
+        elif not self._settings.gups:  # Each bundle pays the interpreter for each step.
+            affordable = max(affordable, _USUAL_CHUNK_ANGLES)
+        coming = job.order[start : start + min(job.chunk_angles, max(1, affordable))]
+        kind, alike = next(itertools.groupby(coming, key=lambda frame: frame[0]))
+        frames = [job.staged[at] for at in itertools.takewhile(job.staged.__contains__, (at for _, at in alike))]
+        job.computing += len(frames)
+        is_last = start + len(frames) == len(job.order)
+        return ComputeChunk(job, kind, frames, not start, is_last, coming[0][1], self._seats_of(job))
+
+    def _seats_of(self, job: Job[Pixels]) -> list[int]:
+        return list(job.seats.values() or range(self._settings.cores or 1))
 
     def chunk_computed(self, chunk: ComputeChunk[Pixels]) -> None:
         job, count = chunk.job, len(chunk.frames)

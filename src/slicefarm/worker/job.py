@@ -190,6 +190,14 @@ class Job(Generic[Pixels]):
         return (self.scan.is_settled and not self.awaits_memory) or (self.in_sectors and not self.scan.sweep)
 
     @property
+    def can_add_more(self) -> bool:
+        """A job with steps has one chunk under way. One with seats has two, since other jobs can use other cores."""
+        if (self.settings.steps and self.computing) or (self.seats and self.computing > self.chunk_angles):
+            return False
+        coming = self.order[self.position + self.computing : self.position + self.computing + 1]
+        return any(position in self.staged for _, position in coming) and self.computable
+
+    @property
     def projections(self) -> int:
         (kind, position), settings = self.order[self.position - 1], self.scan.settings
         if self.position and kind == "projections":

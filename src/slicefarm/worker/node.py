@@ -189,9 +189,7 @@ class _Worker:
             return Stage(lanes, next_step, contained, lambda step: on_threads or conveyor.holds(step.job))
 
         def next_chunk() -> ComputeChunk[Pixels] | None:
-            """A step waits behind each that runs, so the cores never wait for the event loop."""
-            cores = sum(min(self._cores, len(chunk.job.seats) or self._cores) for chunk in adding.running.values())
-            return conveyor.next_compute(self._computer.speed) if cores < 2 * self._cores else None
+            return conveyor.next_compute(self._computer.speed, adding=adding.running.values())
 
         def next_fetch() -> FetchChunk[Pixels] | None:
             lanes = sum(chunk.share_to_come / chunk.job.scan.windows.lag for chunk in fetching.running.values())
@@ -289,7 +287,7 @@ class _Worker:
             asyncio.get_running_loop().call_later(RETRY_S + 0.01, self._news.ring)
 
     async def _add(self, chunk: ComputeChunk[Pixels]) -> None:
-        await self._computer.add(chunk)
+        await self._computer.add(chunk, self._news.ring)
         self._conveyor.chunk_computed(chunk)
         self._hops.passed(chunk.job.scan, "added")
 

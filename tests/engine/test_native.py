@@ -220,7 +220,8 @@ def bundle_arguments(side=0, kernel=(6, -1.7, PLAN["kernel"]), slots=0, scratch=
     team, plan = _native.new_team(2), _native.new_plan(*PLAN.values())
     sheet = team, "portable", plan, kernel, 1, side, np.array([slots], np.int32), floats(SUM_FLOATS)
     bundle = {"sheets": (sheet,), "factors": floats(32, 2), "kept": floats(2, 8), "is_again": False}
-    bundle |= {"parts": bytes([0, 1]), "totals": np.zeros((2, 3, 16)), "first_row": 2, "rows": 3} | changes
+    bundle |= {"parts": bytes([0, 1]), "totals": np.zeros((2, 3, 16)), "first_row": 2, "rows": 3}
+    bundle |= {"taps": b"", "fans": floats(0), "unspread": 0} | changes
     row = {"frames": floats(2, 1, 16), "dark": floats(16), "gain": floats(16), "ceiling": floats(1), "weights": b""}
     row |= {"histories": np.zeros(1, HISTORY), "readings": np.zeros(2, READING), "sums": floats(scratch)}
     return *add_arguments(team=team, plan=plan, **row), False, True, tuple(bundle.values())
@@ -240,6 +241,7 @@ def bundle_arguments(side=0, kernel=(6, -1.7, PLAN["kernel"]), slots=0, scratch=
         {"parts": bytes(1)},
         {"first_row": 3},
         {"rows": 0},
+        {"taps": floats(129, 16), "fans": floats(16, 32, 2)},
     ],
 )
 def test_a_bundle_is_only_added_to_with_buffers_that_fit(changes):

@@ -6,9 +6,11 @@ Team = NewType("Team", object)
 Plan = NewType("Plan", object)
 Sheet: TypeAlias = tuple[Team, str, Plan, tuple[int, float, bytes], int, int, np.ndarray, np.ndarray]
 """With the instruction set, the kernel, the rows, the side, the slots and the pool."""
-Bundle: TypeAlias = tuple[tuple[Sheet, ...], np.ndarray, np.ndarray, bool, np.ndarray, np.ndarray, int, int]
+Bundle: TypeAlias = tuple[
+    tuple[Sheet, ...], np.ndarray, np.ndarray, bool, np.ndarray, np.ndarray, int, int, np.ndarray, np.ndarray, int
+]
 """With the samples' factors; room for the lowest, and whether to add to that; each projection's part,
-the parts' totals, the first row there and the number of theirs."""
+the parts' totals, the first row there and the number of theirs; and what `Fans.taking` gives."""
 Sector: TypeAlias = tuple[float, float, bytes, memoryview, bytes, memoryview]
 
 def instruction_sets() -> list[str]: ...
@@ -110,6 +112,7 @@ def spread_sheet(
     lines: np.ndarray,
     mix: np.ndarray,
     group: int,
+    in_fans: bool,
     /,
 ) -> None: ...
 def flatten_sheet(

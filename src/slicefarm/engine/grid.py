@@ -82,11 +82,16 @@ def kernel(own: Kernel = WIDE) -> np.ndarray:
     """A Kaiser-Bessel window, lowered to end at zero, as (offset, cell, 2)."""
     offsets = np.arange(OFFSET_CELLS * PHASES + 1)[:, None] / PHASES
     distance = (np.arange(WINDOW) + own.origin - offsets) / (own.cells / 2)
-    square = own.shape * own.shape / 4 * np.maximum(1 - distance * distance, 0)
-    bessel = np.ones_like(square)
+    return np.stack([bessel(own.shape, distance) - 1] * 2, axis=-1)
+
+
+def bessel(shape: float, distance: np.ndarray) -> np.ndarray:
+    """I0(shape * sqrt(1 - distance^2)), with the same bits everywhere."""
+    square = shape * shape / 4 * np.maximum(1 - distance * distance, 0)
+    total = np.ones_like(square)
     for term in range(_SERIES_TERMS, 0, -1):
-        bessel = 1 + bessel * square / (term * term)
-    return np.stack([bessel - 1, bessel - 1], axis=-1)
+        total = 1 + total * square / (term * term)
+    return np.asarray(total)
 
 
 def unblur(columns: int, own: Kernel = WIDE) -> np.ndarray:

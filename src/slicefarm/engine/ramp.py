@@ -20,10 +20,11 @@ ROLL_OFF_FROM = 0.3
 
 
 @shared
-def response(name: FilterName, sharp: bool, slice_columns: int, center: float, movable: bool = False) -> np.ndarray:
+def response(name: FilterName, sharp: bool, slice_columns: int, center: float, movable: int = 0) -> np.ndarray:
     """Two complex factors for each frequency below 1/2. Lines are padded to twice as many samples as there are.
 
-    Spectra with a `movable` response are right only once they are multiplied by `moving`.
+    Spectra with a `movable` response are right only once they are multiplied by `moving`. From that sample
+    on, it is the endless ramp's. The usual one is cut off, and so repeats each line faintly just beyond the circle.
     """
     points = points_for(slice_columns)
     ramp = _ramp_about(slice_columns, center, movable)
@@ -37,18 +38,23 @@ def response(name: FilterName, sharp: bool, slice_columns: int, center: float, m
     return np.column_stack(factors).astype(np.float32)
 
 
-def moving(slice_columns: int, center: float, shift: float) -> Complex:
+def moving(slice_columns: int, center: float, shift: float, movable: int) -> Complex:
     """What a shift of the centre does to a movable response, besides turning its phase."""
-    re, im = _ramp_about(slice_columns, center, True)
+    re, im = _ramp_about(slice_columns, center, movable)
     power = re * re + im * im
-    return product(_ramp_about(slice_columns, center + shift, False), (re / power, -im / power))
+    return product(_ramp_about(slice_columns, center + shift, 0), (re / power, -im / power))
 
 
-def _ramp_about(slice_columns: int, center: float, movable: bool) -> Complex:
+def _ramp_about(slice_columns: int, center: float, movable: int) -> Complex:
     """Of the lags from any column to the circle's shadow, which overhangs the detector if the axis is off centre."""
     points = points_for(slice_columns)
     re, im = _ramp(points, math.floor(center - slice_columns / 2) + 1 - points)
-    return np.r_[1, re[1:]] if movable else re, im  # The first may be zero, from which nothing could be moved.
+    if not movable:
+        return re, im
+    half = np.arange(movable, points) / (4 * points)
+    cos, sin = cos_sin(360 * half)
+    # The first may be zero, from which nothing could be moved.
+    return np.r_[1, re[1:movable], half], np.r_[im[:movable], -half * cos / sin]
 
 
 def passed(name: FilterName, sharp: bool, frequency: np.ndarray) -> np.ndarray:

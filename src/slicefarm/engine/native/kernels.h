@@ -15,9 +15,10 @@
 #include "stripes.h"
 
 #include "cell_codec.h"
+#include "fan.h"
 #include "flatten.h"
 #include "sheet.h"
 
 const Kernels KERNELS = {LANES, correct_and_measure, transform_lines, spread, invert, retrieve,
-                         {spread_tile, flatten, encode_patch, decode, tabulate},
+                         {spread_tile, resample, flatten, encode_patch, decode, tabulate},
                          {total_kept_lines, total_lines, match_parts, running_median}};

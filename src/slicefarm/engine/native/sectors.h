@@ -9,6 +9,7 @@ enum {
     MAX_RUN = 16,
     ROUGH_REACH = 8, NARROW_REACH = 24, FINE_REACH = 28, /* Of the filters in flattening.py. */
     NARROW_WINDOW = 6,
+    FAN = 16, FAN_TAPS = 12, FAN_PHASES = 128, LEAST_FAN_SAMPLES = 256, /* See fan.h. */
     PIECE_STRIPS = 4, PIECE_PATCHES = 40,
     DEPTH = 2 * PATCH, /* A patch is coded in `PATCH` columns of so many numbers, which is the bits of a word. */
     NIBBLE = 4,
@@ -44,7 +45,17 @@ typedef struct {
     const float *lines;     /* More spectra, or NULL: a steady one for each group, and then the changing one. */
     const float *mix;       /* (angle, 2, row): how much of the two each ray gets. */
     int group;              /* The scan's rays share steady lines in groups of so many. */
+    bool in_fans;           /* The spectra have been resampled. */
 } Spreading;
+
+typedef struct {
+    const Plan *plan;
+    int first_angle, rows;
+    const float *spectra; /* (angle, sample, 2, row) */
+    const Complex *factors; /* Real ones. */
+    const float *taps;    /* (phase, MAX_LANES) */
+    float *to;
+} Resampling;
 
 /* A patch's numbers are split into their top four bits, which are left to zstd, and the rest, which are noise. */
 typedef struct {
@@ -94,12 +105,15 @@ typedef struct {
 
 typedef struct {
     void (*spread)(const void *spreading, size_t tile, void *workspace);
+    void (*resample)(const void *resampling, size_t angle, void *workspace);
     void (*flatten)(const void *flattening, size_t run, void *workspace);
     float (*encode)(const float *patch, float step, Streams room, size_t place);
     void (*decode)(const Decoding *task, float *slice, void *workspace);
     void (*tabulate)(const Fft *fft, const float *lines, int columns, float center, const float *gains, float *table,
                      void *workspace);
 } SectorKernels;
+
+static inline int side_of(const Ray *ray) { return __builtin_signbit(ray->im_weight) ? -1 : 1; }
 
 static inline int groups_before(const Spreading *task, int angle) {
     return (task->first_angle + angle) / task->group - task->first_angle / task->group;

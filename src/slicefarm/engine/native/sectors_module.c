@@ -77,17 +77,19 @@ static int first_bunch(const Complex *factors, int samples) {
 PyObject *spread_sheet(PyObject *module, PyObject *arguments) {
     Desk desk;
     Spreading task = {0};
+    int in_fans;
     Py_buffer lengths, spectra, factors, lines, mix;
-    if (!PyArg_ParseTuple(arguments, "O&iiiy*y*y*y*y*i", to_desk, &desk, &task.first_angle, &task.angles, &task.samples,
-                          &lengths, &spectra, &factors, &lines, &mix, &task.group))
+    if (!PyArg_ParseTuple(arguments, "O&iiiy*y*y*y*y*ip", to_desk, &desk, &task.first_angle, &task.angles, &task.samples,
+                          &lengths, &spectra, &factors, &lines, &mix, &task.group, &in_fans))
         return NULL;
     const Plan *plan = (task.sheet = desk.sheet).plan;
     const int rows = desk.sheet.rows;
     task.spectra = or_null(&spectra), task.factors = or_null(&factors), task.lines = or_null(&lines), task.mix = mix.buf;
-    task.lengths = or_null(&lengths);
+    task.lengths = or_null(&lengths), task.in_fans = in_fans;
     bool done =
         require(task.first_angle >= 0 && task.angles >= 1 && task.angles <= plan->angles - task.first_angle &&
                     task.samples >= 1 && task.samples <= plan->samples && task.group >= 1 &&
+                    (!in_fans || (task.spectra && task.samples == plan->samples && task.samples >= LEAST_FAN_SAMPLES)) &&
                     (!lengths.len || holds(&lengths, plan->angles, sizeof(int32_t))),
                 "The angles and samples must be among the plan's") &&
         require((!spectra.len || holds(&spectra, (size_t)task.angles * task.samples * rows, sizeof(Complex))) &&
@@ -110,7 +112,21 @@ typedef struct {
     size_t kept_floats;
     int is_again; /* They are added to those that are there. */
     Totalling stripes;
+    const float *taps; /* With these, rays are spread in fans. */
+    float *fans;       /* (angle % room, sample, 2, row), with room for whole fans. */
+    int room, unspread; /* The first ray that waits there. */
 } Bundle;
+
+static bool spread_on_sheets(Team *team, const Kernels *kernels, const Bundle *to, int first, int end, const float *spectra) {
+    bool done = true;
+    for (const Desk *desk = to->desks; done && first < end && desk < to->desks + to->sheets; desk++) {
+        const int samples = desk->sheet.plan->samples;
+        const Spreading task = {desk->sheet, first, end - first, samples, .spectra = spectra, .factors = to->factors,
+                                .first_bunch = first_bunch(to->factors, samples), .in_fans = to->taps};
+        done = team_each(team, kernels->sectors.spread, &task, count_of(&desk->slots, sizeof(int32_t)), CACHE_LINE);
+    }
+    return done;
+}
 
 static bool add_pass(Team *team, const Kernels *kernels, const Chunk *pass, Bundle *to) {
     const int angles = pass->frames.angles, rows = pass->frames.rows, samples = pass->plan->samples;
@@ -126,22 +142,24 @@ static bool add_pass(Team *team, const Kernels *kernels, const Chunk *pass, Bund
         if (!to->is_again) memcpy(to->kept, lowest, to->kept_floats * sizeof *lowest);
         for (size_t at = 0; to->is_again && at < to->kept_floats; at++) to->kept[at] += lowest[at];
     }
-    for (const Desk *desk = to->desks; done && desk < to->desks + to->sheets; desk++) {
-        const Spreading task = {desk->sheet, pass->first_angle, angles, samples, .spectra = spectra, .factors = to->factors,
-                                .first_bunch = first_bunch(to->factors, samples)};
-        done = team_each(team, kernels->sectors.spread, &task, count_of(&desk->slots, sizeof(int32_t)), CACHE_LINE);
-    }
-    return done;
+    const int first = pass->first_angle, end = first + angles;
+    if (!to->taps) return done && spread_on_sheets(team, kernels, to, first, end, spectra);
+    const size_t floats = (size_t)samples * 2 * rows;
+    const Resampling task = {pass->plan, first, rows, spectra, to->factors, to->taps, to->fans + first % to->room * floats};
+    done = done && team_each(team, kernels->sectors.resample, &task, angles, round_up(samples + MAX_LANES, MAX_LANES) * sizeof(float));
+    const int unspread = to->unspread;
+    to->unspread = larger(unspread, end - end % FAN);
+    return done && spread_on_sheets(team, kernels, to, unspread, to->unspread, to->fans + unspread % to->room * floats);
 }
 
 /* The chunk's `spectra` are scratch. It takes as many projections at a time as fit there, so that they stay cached. */
 bool add_in_passes(Team *team, const Kernels *kernels, Chunk chunk, size_t scratch_bytes, PyObject *fields) {
     Bundle to = {0};
     PyObject *sheets;
-    Py_buffer factors, kept, parts, totals;
+    Py_buffer factors, kept, parts, totals, taps, fans;
     int first_row, all_rows;
-    if (!PyArg_ParseTuple(fields, "O!y*w*py*w*ii", &PyTuple_Type, &sheets, &factors, &kept, &to.is_again, &parts, &totals,
-                          &first_row, &all_rows))
+    if (!PyArg_ParseTuple(fields, "O!y*w*py*w*iiy*w*i", &PyTuple_Type, &sheets, &factors, &kept, &to.is_again, &parts, &totals,
+                          &first_row, &all_rows, &taps, &fans, &to.unspread))
         return false;
     const size_t angles = chunk.frames.angles, rows = chunk.frames.rows, columns = chunk.frames.columns;
     const size_t floats = 2 * rows * chunk.plan->samples;
@@ -150,6 +168,12 @@ bool add_in_passes(Team *team, const Kernels *kernels, Chunk chunk, size_t scrat
     to.stripes = (Totalling){NULL, parts.buf, totals.buf, all_rows * columns};
     bool done = at_once && (!factors.len || holds(&factors, chunk.plan->samples, sizeof(Complex))) && to.kept_floats <= floats &&
                 holds_floats(&kept, angles * to.kept_floats);
+    if (done && (to.taps = or_null(&taps))) {
+        to.fans = fans.buf, to.room = smaller(count_of(&fans, floats * sizeof(float)), 1 << 20);
+        done = to.factors && holds_floats(&taps, (FAN_PHASES + 1) * MAX_LANES) && chunk.plan->samples >= LEAST_FAN_SAMPLES && to.room &&
+               to.room % FAN == 0 && holds_floats(&fans, to.room * floats) && to.unspread <= chunk.first_angle &&
+               to.unspread >= chunk.first_angle - chunk.first_angle % FAN;
+    }
     if (done && parts.len) {
         done = (size_t)parts.len == angles && first_row >= 0 && (ptrdiff_t)rows <= (ptrdiff_t)all_rows - first_row &&
                (uintptr_t)totals.buf % sizeof(double) == 0;
@@ -157,7 +181,7 @@ bool add_in_passes(Team *team, const Kernels *kernels, Chunk chunk, size_t scrat
             done = to.stripes.parts[at] < count_of(&totals, to.stripes.part_stride * sizeof(double));
         if (done) to.stripes.totals += first_row * columns, chunk.logarithms = (float *)chunk.spectra + at_once * floats;
     }
-    const bool has_sheets = require(done, "The scratch, the factors, the kept samples and the totals must fit the frames") &&
+    const bool has_sheets = require(done, "The scratch, the factors, the kept samples, the totals and the fans must fit the frames") &&
                             PyArg_ParseTuple(sheets, "|O&O&", to_desk, to.desks, to_desk, to.desks + 1);
     to.sheets = (done = has_sheets) ? (int)PyTuple_Size(sheets) : 0;
     for (int at = 0; done && at < to.sheets; at++)
@@ -165,7 +189,8 @@ bool add_in_passes(Team *team, const Kernels *kernels, Chunk chunk, size_t scrat
     if (done) {
         PyThreadState *state = PyEval_SaveThread();
         for (size_t left = angles, count; done && left; left -= count) {
-            chunk.frames.angles = (int)(count = left < at_once ? left : at_once);
+            count = left < at_once ? left : at_once;
+            chunk.frames.angles = count = to.taps ? smaller(count, to.room - chunk.first_angle % to.room) : (int)count;
             done = add_pass(team, kernels, &chunk, &to);
             chunk.first_angle += (int)count, chunk.readings += count * rows;
             if (count < left) chunk.frames.pixels += (ptrdiff_t)count * chunk.frames.frame_stride;
@@ -175,7 +200,7 @@ bool add_in_passes(Team *team, const Kernels *kernels, Chunk chunk, size_t scrat
         if (!done) PyErr_NoMemory();
     }
     for (int at = 0; at < to.sheets; at++) to_desk(NULL, to.desks + at);
-    release((Py_buffer *[]){&factors, &kept, &parts, &totals, NULL});
+    release((Py_buffer *[]){&factors, &kept, &parts, &totals, &taps, &fans, NULL});
     return done;
 }
 

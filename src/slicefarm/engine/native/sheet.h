@@ -97,18 +97,18 @@ INLINE const float *take_sample(const Source *source, size_t sample, float *rest
 }
 
 /* Each bunch is listed a little before it is added, so that its cells and samples are on their way meanwhile. */
-INLINE void spread_rows(const Spreading *task, Tile tile, float *cells, const int rows, const int window) {
+INLINE void spread_rows(const Spreading *task, int first_angle, int end_angle, Tile tile, float *cells, const int rows, const int window) {
     const Plan *plan = task->sheet.plan, own = {.ray_origin = task->sheet.ray_origin, .kernel = task->sheet.kernel};
     Bunch list[LISTED];
     size_t listed = 0, added = 0;
-    for (int angle = 0; angle < task->angles; angle++) {
+    for (int angle = first_angle; angle < end_angle; angle++) {
         const Ray ray = plan->rays[task->first_angle + angle];
-        const int side = signbit(ray.im_weight) ? -1 : 1;
+        const int side = side_of(&ray);
         int first = task->first_bunch, end = side == -task->sheet.side ? first : task->samples / BUNCH;
         if (task->lengths) end = larger(first, smaller(end, task->lengths[task->first_angle + angle] / BUNCH));
         clip(ray.across, tile.across, &first, &end);
         clip(ray.down, tile.down, &first, &end);
-        if (first == end) continue;
+        if (first == end || (task->in_fans && spoke_of(plan, task->first_angle + angle, &(Spoke){0}))) continue;
         const Source source = source_of(task, angle, side, rows);
         const bool inwards = (task->first_angle + angle) % 2; /* So each ray begins with cells that are still cached. */
         const int new_row = (ray.down < 0) == inwards ? 2 * rows * (window - 1) * SIDE : 0;
@@ -133,13 +133,13 @@ TARGET static void spread_tile(const void *spreading, size_t index, void *worksp
     const int count = tiles_down(sheet.plan);
     const Tile tile = {(int)index / count * TILE - WINDOW, (int)index % count * TILE + first_tile_down(sheet.plan)};
     float *cells = sheet.pool + (size_t)sheet.slots[index] * TILE_FLOATS * sheet.rows;
-#define SPREAD(rows) \
-    (sheet.window == NARROW_WINDOW ? spread_rows(task, tile, cells, rows, NARROW_WINDOW) : spread_rows(task, tile, cells, rows, WINDOW))
-    switch (sheet.rows) {
-        case 1: SPREAD(1); break;
-        case 2: SPREAD(2); break;
-        case 4: SPREAD(4); break;
-        case 8: SPREAD(8); break;
-        default: SPREAD(BUNDLE);
+    /* Fan by fan, so that each cell takes its samples in one order however many fans come at once. */
+    for (int first = 0, end; first < task->angles; first = end) {
+        end = task->in_fans ? smaller(task->angles, first + FAN - (task->first_angle + first) % FAN) : task->angles;
+#define SPREAD(rows)                                                                                 \
+    if (sheet.window == NARROW_WINDOW) spread_rows(task, first, end, tile, cells, rows, NARROW_WINDOW); \
+    else spread_rows(task, first, end, tile, cells, rows, WINDOW);                                   \
+    if (task->in_fans) spread_fan(task, first, end, tile, cells, rows)
+        FOR_ROWS(sheet.rows, SPREAD)
     }
 }

@@ -23,6 +23,7 @@ from slicefarm.engine.ramp import moving, response
 from slicefarm.engine.sectors.budget import CHANGE_OF_A_SQUARE, Budget
 from slicefarm.engine.sectors.codec import Rings
 from slicefarm.engine.sectors.course import Course
+from slicefarm.engine.sectors.fans import LIKE_A_SHIFT, NO_FAN, Fan, fan_room, fan_taps, suit_fans
 from slicefarm.engine.sectors.flattening import Flattening, flattening_for, narrow_flattening
 from slicefarm.engine.sectors.schedule import Schedule, schedule_within
 from slicefarm.engine.sectors.sheet import Cells, Cut, Mix, Sheet
@@ -59,7 +60,7 @@ def in_core(plan: Plan, numbers: np.ndarray) -> np.ndarray:
     return np.asarray(cos * cos)
 
 
-def tables_about(settings: ScanSettings, views: Sequence[View], movable: bool = False) -> Tables:
+def tables_about(settings: ScanSettings, views: Sequence[View], movable: int = 0) -> Tables:
     views, name, columns = views if len(set(views)) > 1 else views[:1], settings.filter, settings.columns
     responses = [response(name, settings.sharp, settings.slice_columns, center, movable) for center, _ in views]
     return np.stack(responses), np.stack([column_shares(columns, *view) for view in views])
@@ -81,7 +82,10 @@ class Bundle:
         self.sums, self._rows = sums, sums.stop - sums.start
         self._course, self._shifts, self._threads, plan = course, shifts, threads, course.plan
         self.movable_from = views[0][0] if shifts and is_upright else None
-        self.tables = tables_about(settings, views, self.movable_from is not None)
+        in_fans = self.movable_from is not None and suit_fans(plan, settings, self.movable_from)
+        self._movable = core_samples(plan.samples) // 2 if in_fans else plan.samples * (self.movable_from is not None)
+        self.as_if_shifted = in_fans * LIKE_A_SHIFT * plan.slice_columns
+        self.tables = tables_about(settings, views, self._movable)
         self.flattening = flattening_for(
             plan.slice_columns, shifts or settings.remove_rings or bool(settings.closing_flats)
         )
@@ -96,7 +100,10 @@ class Bundle:
         self.budget = Budget(course, self._rows, patches, settings)
         shape = len(plan.sides), core_samples(plan.samples) if shifts else INNER_SAMPLES, 2, self._rows
         self._kept = threads.memory.filed(shape) or threads.memory.lasting(int(np.prod(shape))).reshape(shape)
-        self._is_reopened = False
+        self._is_reopened, self._fan = False, NO_FAN
+        """Its latest rays wait there for the rest of their fan."""
+        if in_fans:
+            self._fan = Fan(0, np.empty((0, plan.samples, 2, self._rows), np.float32), _outside_core(plan))
         self._steps = np.zeros(self._rows)
         self.sectors: list[list[KeptSector]] = [[] for _ in range(self._rows)]
         self.closing = threading.Lock()
@@ -119,10 +126,15 @@ class Bundle:
         course = self._plan if self._is_reopened else self._course
         kept = self._kept[angles := slice(lines.first_angle, lines.first_angle + len(lines.frames))]
         outside = _outside_core(self._plan) if self._shifts else NONE
+        fan, rays = self._fan, course.rays[angles.start - len(self._fan.spectra) : angles.stop]
+        room = NONE if fan is NO_FAN else fan_room(fan, threads, most // samples)
         with contextlib.ExitStack() as stack:
-            sheets = (stack.enter_context(sheet.taking(course.rays[angles], course.native)) for sheet in self._sheets)
-            bundle = tuple(sheets), outside, kept, self._is_reopened, parts, totals, self.sums.start, totals.shape[1]
+            sheets = tuple(stack.enter_context(sheet.taking(rays, course.native)) for sheet in self._sheets)
+            stripes = parts, totals, self.sums.start, totals.shape[1]
+            fans = fan_taps() if room.size else NONE, room, fan.first_angle
+            bundle = sheets, outside, kept, self._is_reopened, *stripes, *fans
             readings = lines.add_to(scratch, threads, course.native, self.tables, True, bundle)
+        self._fan = fan.left_in(room, angles.stop) if room.size else fan
         self._kept[angles] = kept  # From a file, it is a copy.
         return readings
 
@@ -132,9 +144,11 @@ class Bundle:
             self.budget.forecast((kept := self._kept[: self.next_cut])[:, : kept.shape[1] * 3 // 4])
             self._steps = self.budget.steps(*levels)
         for sheet in self._sheets:
+            sheet.spread_fan(self._fan, self._course.rays, self._course.native)
             cut = self._cut(sheet)
             if not self._is_reopened and (sheet.stages or self._shifts):
                 self.budget.count(cut.squares, cut.patches)
+        self._fan = self._fan.spent() if self.next_cut and self._fan is not NO_FAN else NO_FAN
 
     def reopen(self, angles: Sequence[int]) -> None:
         """After the last cut, makes room to add these projections again. One more cut must follow."""
@@ -188,17 +202,21 @@ class Bundle:
 
     def open_cells(self, row: int, shift: float, summed: int) -> list[Cells]:
         """What a preview needs besides the sectors."""
-        sheets = [sheet for sheet in self._sheets if sheet.stages]
+        sheets, course = [sheet.alone(row) for sheet in self._sheets if sheet.stages], self._course
+        for sheet in sheets:
+            sheet.spread_fan(self._fan.alone(row), course.rays, course.native)
         if self._shifts and self._kept.size:
-            sheets.append(self._sheet(self.core_schedule, self.flattening))
-            sheets[-1].spread(Mix(), self._kept[:summed], self._inside_core(shift), self._course.native)
-        return [cells for sheet in sheets if (cells := sheet.peek(row)).runs]
+            sheets.append(Sheet(self.core_schedule, 1, self.flattening, self._threads))
+            sheets[-1].spread(
+                Mix(), self._kept[:summed][..., row, None].copy(), self._inside_core(shift), course.native
+            )
+        return [cells for sheet in sheets if (cells := sheet.peek(0)).runs]
 
     def _inside_core(self, shift: float) -> np.ndarray:
         plan, numbers = self._plan, np.arange(core_samples(self._plan.samples))
         factors = cos_sin(numbers * (360 * shift * plan.step_cells / plan.cells))
         if self.movable_from is not None:
-            re, im = moving(plan.slice_columns, self.movable_from, shift)
+            re, im = moving(plan.slice_columns, self.movable_from, shift, self._movable)
             factors = product(factors, (re[numbers], im[numbers]))
         return np.asarray(in_core(plan, numbers)[:, None] * np.column_stack(factors), np.float32)
 

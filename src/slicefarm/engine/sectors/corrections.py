@@ -98,7 +98,7 @@ class Corrections:
         centers = [center for center, _ in views]
         lines = self._lines[:, self._row_of[sums]] * self._good[self._pairs, sums, None]
         shifting = bounds.of_shift(shift, len(plan.sides), lines, bundle.budget, bundle.movable_from is not None)
-        shifting += bounds.of_wall(plan, shift, lines, centers)
+        shifting += bounds.of_wall(plan, abs(shift) + bundle.as_if_shifted, lines, centers)
         narrow = bounds.of_narrow_kernel(bundle.budget, noise) * bundle.is_narrow
         errors = np.sqrt(np.square(shifting) + np.square(narrow) + np.square(self._errors[:, sums]))
         with_fills = np.sqrt(np.square(errors) + np.square(self._of_fills(late, sums)))

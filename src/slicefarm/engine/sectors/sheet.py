@@ -1,6 +1,7 @@
 """The open cells of some rays, for a bundle of rows."""
 
 import contextlib
+import copy
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -10,6 +11,7 @@ from slicefarm.engine import _native
 from slicefarm.engine.grid import TILE, WINDOW
 from slicefarm.engine.lines import NONE
 from slicefarm.engine.sectors.codec import PATCH_FLOATS, Streams, sectors_of
+from slicefarm.engine.sectors.fans import Fan
 from slicefarm.engine.sectors.flattening import Flattening
 from slicefarm.engine.sectors.schedule import Schedule, count_patches, tiles_reached
 from slicefarm.engine.sums_memory import FiledArray
@@ -83,8 +85,15 @@ class Sheet:
         assert not self._filed
         angles, samples = len(spectra) or len(mix.amounts), spectra.shape[1] or mix.lines.shape[1]
         first_angle, lines, amounts, group = mix
-        given = self.schedule.lengths, spectra, factors, lines, amounts, group
+        given = self.schedule.lengths, spectra, factors, lines, amounts, group, False
         _native.spread_sheet(self._fields(rays), first_angle, angles, samples, *given)
+
+    def spread_fan(self, fan: Fan, rays: np.ndarray, plan: "_native.Plan") -> None:
+        """`rays` are those of the plan."""
+        if angles := len(fan.spectra):
+            with self.taking(rays[fan.first_angle :][:angles], plan) as fields:
+                given = NONE, fan.spectra, fan.factors, NONE, NONE, 1, True
+                _native.spread_sheet(fields, fan.first_angle, angles, fan.spectra.shape[1], *given)
 
     def cut(self, steps: np.ndarray, less: tuple[np.ndarray, bytes] = (NONE, b"")) -> Cut:
         """Codes what this stage's rays have finished, and goes on to the next. A row with a step of 0 is left out.
@@ -105,6 +114,14 @@ class Sheet:
             self._pool.view(np.uint8)[self.stages[0].reused] = 0
         changes, squares = np.array(results).T[2:]
         return Cut(sectors, stage.patches, changes * steps * steps, squares)
+
+    def alone(self, row: int) -> "Sheet":
+        """A copy of one row, in memory."""
+        one, stage = copy.copy(self), self.stages[0]
+        slots, pool = self._read(self._filed)[1:] if self._filed else (stage.slots, self._pool)
+        one.stages, one._rows, one._filed = [stage._replace(slots=slots)], 1, None
+        one._pool = pool[:, row :: self._rows].copy()
+        return one
 
     def peek(self, row: int) -> Cells:
         """All that is open of one row."""

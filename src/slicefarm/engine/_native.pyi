@@ -113,8 +113,13 @@ def spread_sheet(
     mix: np.ndarray,
     group: int,
     in_fans: bool,
+    firsts: np.ndarray = ...,
+    shares: np.ndarray = ...,
+    merged: np.ndarray = ...,
     /,
-) -> None: ...
+) -> None:
+    """With the last three, it adds the rays to the `merged` ones, and not to the sheet."""
+
 def flatten_sheet(
     sheet: Sheet,
     taps: np.ndarray,

@@ -20,5 +20,5 @@
 #include "sheet.h"
 
 const Kernels KERNELS = {LANES, correct_and_measure, transform_lines, spread, invert, retrieve,
-                         {spread_tile, resample, flatten, encode_patch, decode, tabulate},
+                         {spread_tile, resample, merge, flatten, encode_patch, decode, tabulate},
                          {total_kept_lines, total_lines, match_parts, running_median}};

@@ -10,6 +10,7 @@ enum {
     ROUGH_REACH = 8, NARROW_REACH = 24, FINE_REACH = 28, /* Of the filters in flattening.py. */
     NARROW_WINDOW = 6,
     FAN = 16, FAN_TAPS = 12, FAN_PHASES = 128, LEAST_FAN_SAMPLES = 256, /* See fan.h. */
+    MERGING_TAPS = 8, MERGED_AT_ONCE = 16,
     PIECE_STRIPS = 4, PIECE_PATCHES = 40,
     DEPTH = 2 * PATCH, /* A patch is coded in `PATCH` columns of so many numbers, which is the bits of a word. */
     NIBBLE = 4,
@@ -47,6 +48,14 @@ typedef struct {
     int group;              /* The scan's rays share steady lines in groups of so many. */
     bool in_fans;           /* The spectra have been resampled. */
 } Spreading;
+
+/* Rays on their way into fewer others. Each is shared out among `MERGING_TAPS` consecutive ones. */
+typedef struct {
+    Spreading rays;
+    const int32_t *firsts; /* These two are for each of the plan's rays. */
+    const float *shares;
+    float *merged; /* (ray, sample, 2, row) */
+} Merging;
 
 typedef struct {
     const Plan *plan;
@@ -106,6 +115,7 @@ typedef struct {
 typedef struct {
     void (*spread)(const void *spreading, size_t tile, void *workspace);
     void (*resample)(const void *resampling, size_t angle, void *workspace);
+    void (*merge)(const void *merging, size_t piece, void *workspace);
     void (*flatten)(const void *flattening, size_t run, void *workspace);
     float (*encode)(const float *patch, float step, Streams room, size_t place);
     void (*decode)(const Decoding *task, float *slice, void *workspace);

@@ -74,13 +74,23 @@ static int first_bunch(const Complex *factors, int samples) {
     return zeros / BUNCH;
 }
 
+static bool merge_rays(const Desk *desk, const Spreading *rays, const Py_buffer *firsts, const Py_buffer *shares, const Py_buffer *merged) {
+    const Merging task = {*rays, firsts->buf, shares->buf, merged->buf};
+    const size_t angles = rays->sheet.plan->angles, floats = (size_t)rays->samples * 2 * rays->sheet.rows;
+    const ptrdiff_t room = count_of(merged, floats * sizeof(float));
+    bool fits = holds(firsts, angles, sizeof(int32_t)) && holds_floats(shares, angles * MERGING_TAPS) && holds_floats(merged, room * floats);
+    for (size_t ray = 0; fits && ray < angles; ray++) fits = task.firsts[ray] >= 0 && task.firsts[ray] <= room - MERGING_TAPS;
+    return require(fits, "The shares must fit the rays and the merged ones") &&
+           run_on_team(desk->team, desk->kernels->sectors.merge, &task, (rays->samples - 1) / MERGED_AT_ONCE + 1, CACHE_LINE);
+}
+
 PyObject *spread_sheet(PyObject *module, PyObject *arguments) {
     Desk desk;
     Spreading task = {0};
     int in_fans;
-    Py_buffer lengths, spectra, factors, lines, mix;
-    if (!PyArg_ParseTuple(arguments, "O&iiiy*y*y*y*y*ip", to_desk, &desk, &task.first_angle, &task.angles, &task.samples,
-                          &lengths, &spectra, &factors, &lines, &mix, &task.group, &in_fans))
+    Py_buffer lengths, spectra, factors, lines, mix, firsts = {0}, shares = {0}, merged = {0};
+    if (!PyArg_ParseTuple(arguments, "O&iiiy*y*y*y*y*ip|y*y*w*", to_desk, &desk, &task.first_angle, &task.angles, &task.samples,
+                          &lengths, &spectra, &factors, &lines, &mix, &task.group, &in_fans, &firsts, &shares, &merged))
         return NULL;
     const Plan *plan = (task.sheet = desk.sheet).plan;
     const int rows = desk.sheet.rows;
@@ -98,8 +108,9 @@ PyObject *spread_sheet(PyObject *module, PyObject *arguments) {
                                     holds_floats(&mix, (size_t)task.angles * 2 * rows))),
                 "The spectra, the factors and the mix must fit the angles and samples");
     if (done) task.first_bunch = first_bunch(task.factors, task.samples);
-    done = done && run_on_team(desk.team, desk.kernels->sectors.spread, &task, count_of(&desk.slots, sizeof(int32_t)), CACHE_LINE);
-    release((Py_buffer *[]){&desk.slots, &desk.pool, &lengths, &spectra, &factors, &lines, &mix, NULL});
+    done = done && (merged.obj ? merge_rays(&desk, &task, &firsts, &shares, &merged)
+                               : run_on_team(desk.team, desk.kernels->sectors.spread, &task, count_of(&desk.slots, sizeof(int32_t)), CACHE_LINE));
+    release((Py_buffer *[]){&desk.slots, &desk.pool, &lengths, &spectra, &factors, &lines, &mix, &firsts, &shares, &merged, NULL});
     return done ? Py_NewRef(Py_None) : NULL;
 }
 

@@ -143,3 +143,30 @@ TARGET static void spread_tile(const void *spreading, size_t index, void *worksp
         FOR_ROWS(sheet.rows, SPREAD)
     }
 }
+
+INLINE void merge_rows(const Merging *task, int first, const int rows) {
+    const Spreading *rays = &task->rays;
+    const int count = smaller(MERGED_AT_ONCE, rays->samples - first), floats = 2 * rows;
+    for (int angle = 0, ray = rays->first_angle; angle < rays->angles; angle++, ray++) {
+        _Alignas(CACHE_LINE) float made[MERGED_AT_ONCE * 2 * BUNDLE];
+        const Source source = source_of(rays, angle, side_of(rays->sheet.plan->rays + ray), rows);
+        for (int n = 0; n < count; n++) {
+            const float *sample = take_sample(&source, first + n, made + n * floats, rows);
+            if (sample != made + n * floats) memcpy(made + n * floats, sample, floats * sizeof *made);
+        }
+        float *to = task->merged + ((size_t)task->firsts[ray] * rays->samples + first) * floats;
+        for (int tap = 0; tap < MERGING_TAPS; tap++, to += rays->samples * floats) {
+            const float share = task->shares[ray * MERGING_TAPS + tap];
+            int at = 0;
+            _Pragma("GCC unroll 4") for (; at + LANES <= count * floats; at += LANES) store(to + at, load(to + at) + load(made + at) * share);
+            for (; at < count * floats; at++) to[at] += made[at] * share;
+        }
+    }
+}
+
+/* A piece has a few samples of every ray, so that what it adds to stays in the first cache. */
+TARGET static void merge(const void *merging, size_t piece, void *workspace) {
+    const Merging *task = merging;
+#define MERGE(rows) merge_rows(task, (int)piece * MERGED_AT_ONCE, rows)
+    FOR_ROWS(task->rays.sheet.rows, MERGE)
+}

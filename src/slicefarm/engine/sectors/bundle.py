@@ -9,6 +9,7 @@ import contextlib
 import copy
 import functools
 import itertools
+import math
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
@@ -22,9 +23,12 @@ from slicefarm.engine.plan import Plan
 from slicefarm.engine.ramp import moving, response
 from slicefarm.engine.sectors.budget import CHANGE_OF_A_SQUARE, Budget
 from slicefarm.engine.sectors.codec import Rings
+from slicefarm.engine.sectors.core import Merger, in_core, merger_for
+from slicefarm.engine.sectors.core import core_samples as core_samples
 from slicefarm.engine.sectors.course import Course
 from slicefarm.engine.sectors.fans import LIKE_A_SHIFT, NO_FAN, Fan, fan_room, fan_taps, suit_fans
 from slicefarm.engine.sectors.flattening import Flattening, flattening_for, narrow_flattening
+from slicefarm.engine.sectors.rings import thinning
 from slicefarm.engine.sectors.schedule import Schedule, schedule_within
 from slicefarm.engine.sectors.sheet import Cells, Cut, Mix, Sheet
 from slicefarm.engine.sums_memory import KeptSector
@@ -38,7 +42,6 @@ Tables = tuple[np.ndarray, np.ndarray]
 """The filter's responses, and the columns' shares."""
 INNER_SAMPLES = 32
 """No cell within these is finished early."""
-_CORE_SHARE, _LEAST_CORE_SAMPLES = 10, 128
 PASS_SAMPLES, _TEAM_PASS_SAMPLES = 1 << 17, 1 << 19
 """Projections are transformed and spread in passes of about so many samples for each thread, which stay cached."""
 
@@ -48,16 +51,6 @@ def bundles_of(count: int) -> Iterator[slice]:
     start = 0
     while start < count:
         yield slice(start, start := start + min(BUNDLE, 1 << (count - start).bit_length() - 1))
-
-
-def core_samples(samples: int) -> int:
-    return max(_LEAST_CORE_SAMPLES, samples // _CORE_SHARE // 2 * 2)
-
-
-def in_core(plan: Plan, numbers: np.ndarray) -> np.ndarray:
-    """The share of each of these samples that belongs to the core."""
-    cos, _ = cos_sin(90 * (2 * numbers / core_samples(plan.samples) - 1).clip(0, 1))
-    return np.asarray(cos * cos)
 
 
 def tables_about(settings: ScanSettings, views: Sequence[View], movable: int = 0) -> Tables:
@@ -92,6 +85,7 @@ class Bundle:
         self.narrow = (
             narrow_flattening(plan.slice_columns) if (is_dense := has_dense_angles(settings)) else self.flattening
         )
+        self._takes_fewer = not isinstance(settings, AsIn10)
         self.is_narrow = isinstance(settings, AsIn10) and shifts and is_dense and not settings.paganin
         self._of_rays = self.narrow if self.is_narrow else self.flattening
         schedules = course.schedules(self._of_rays.reach, shifts)
@@ -172,11 +166,18 @@ class Bundle:
         """Codes the low frequencies of the rays and of any late lines, moved to their true centre."""
         if self._shifts or mixes:
             core, factors = self._sheet(self.core_schedule, self.flattening), self._inside_core(shift)
+            into: tuple[np.ndarray, ...] = ()
+            if merger := self._merger:
+                shape = merger.rays, len(factors), 2, self._rows
+                into = merger.firsts, merger.shares, self._threads.memory.zeros(math.prod(shape)).reshape(shape)
+            spread = functools.partial(core.spread, factors=factors, rays=self._plan.native, into=into)
             for mix in mixes:
                 kept = self._kept[mix.first_angle : mix.first_angle + len(mix.amounts)] if self._shifts else NONE
-                core.spread(mix._replace(lines=mix.lines[:, : len(factors)].copy()), kept, factors)
+                spread(mix._replace(lines=mix.lines[:, : len(factors)].copy()), kept)
             if not mixes:
-                core.spread(Mix(), self._kept[:], factors)
+                spread(Mix(), self._kept[:])
+            if merger:
+                core.spread(Mix(), into[-1], NONE, merger.native)
             self._cut(core)
         self._kept = NONE
 
@@ -195,9 +196,10 @@ class Bundle:
         factors[: schedule.first_sample] = 0
         steps = self.budget.steps_for(change, 0 if schedule.lengths.size else schedule.patches)
         steps[[row not in rings for row in range(self._rows)]] = 0
+        thinned = thinning(schedule) if self._takes_fewer and schedule.lengths.size else NONE
         for start, end in itertools.pairwise([0, *schedule.ends]):
             for mix in mixes(start, end):
-                sheet.spread(mix, NONE, factors)
+                sheet.spread(mix, NONE, factors, thinned=thinned)
             self._keep(sheet.cut(steps, less))
 
     def open_cells(self, row: int, shift: float, summed: int) -> list[Cells]:
@@ -222,7 +224,12 @@ class Bundle:
 
     @property
     def core_schedule(self) -> Schedule:
-        return schedule_within(self._plan, self.flattening.reach, core_samples(self._plan.samples))
+        plan = merger.outline if (merger := self._merger) else self._plan
+        return schedule_within(plan, self.flattening.reach, core_samples(plan.samples))
+
+    @property
+    def _merger(self) -> Merger | None:
+        return merger_for(self._plan, core_samples(self._plan.samples)) if self._takes_fewer else None
 
     def _sheet(self, schedule: Schedule, flattening: Flattening) -> Sheet:
         return Sheet(schedule, self._rows, flattening, self._threads)

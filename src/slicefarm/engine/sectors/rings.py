@@ -8,8 +8,9 @@ from slicefarm.engine.angles import cos_sin
 from slicefarm.engine.medians import middle
 from slicefarm.engine.plan import Plan
 from slicefarm.engine.ramp import passed
-from slicefarm.engine.sectors.bundle import in_core
 from slicefarm.engine.sectors.codec import KNOT_CELLS, Rings
+from slicefarm.engine.sectors.core import in_core
+from slicefarm.engine.sectors.schedule import Schedule
 from slicefarm.engine.tables import shared
 from slicefarm.model.engines import AsIn10
 from slicefarm.model.processing import FilterName
@@ -19,6 +20,7 @@ _JUMP_DEG, _MOST_ARCS = 5, 16
 _EVEN = 0.002
 """Steps and weights that differ by no more than this share are even."""
 _BEYOND_RIM = 1.1
+_SHORT, _CLEAR_OF_STREAKS, _FADING_STEPS = 1.35, 1.6, 16
 
 
 def rings_of(lines: np.ndarray, center: float, plan: Plan, settings: ScanSettings, arcs: bytes) -> Rings:
@@ -44,6 +46,20 @@ def streaks_from(plan: Plan) -> float:
     """In cells from the origin. Even steps leave streaks too, but those of lower frequencies are outside the circle."""
     step = math.radians(middle(_steps_deg(plan))[0])
     return plan.cells / (_BEYOND_RIM * plan.slice_columns / 2 * step) if step else 0
+
+
+@shared
+def thinning(schedule: Schedule) -> np.ndarray:
+    """A factor for each ray's late lines. Away from the seams only low samples are wanted, and a few stand for all."""
+    lengths, numbers = schedule.lengths, np.arange(len(schedule.lengths))
+    longest = _SHORT * lengths.min()
+    every = int(streaks_from(schedule.plan) / (_CLEAR_OF_STREAKS * longest * schedule.plan.step_cells))
+    if every < 2 or lengths.max() < _SHORT * longest:  # Without seams, the rays may be uneven.
+        return np.ones(len(lengths), np.float32)
+    after = (long := np.flatnonzero(lengths > longest)).searchsorted(numbers)
+    apart = np.minimum(*(np.abs(long.take(some, mode="clip") - numbers) for some in (after - 1, after)))
+    x = np.minimum(apart / (_FADING_STEPS * every), 1)
+    return np.asarray(1 + x * x * x * (10 + x * (6 * x - 15)) * (every * (numbers % every == 0) - 1), np.float32)
 
 
 def _steps_deg(plan: Plan) -> np.ndarray:

@@ -80,13 +80,27 @@ class Sheet:
         yield self._fields(plan, slots, pool)
         self._filed[tiles] = pool
 
-    def spread(self, mix: Mix, spectra: np.ndarray, factors: np.ndarray, rays: "_native.Plan | None" = None) -> None:
-        """Adds (spectra + mix) * factors. They are (angle, sample, 2, row) and (sample, 2), and any may be empty."""
+    def spread(
+        self,
+        mix: Mix,
+        spectra: np.ndarray,
+        factors: np.ndarray,
+        rays: "_native.Plan | None" = None,
+        thinned: np.ndarray = NONE,
+        into: tuple[np.ndarray, ...] = (),
+    ) -> None:
+        """Adds (spectra + mix) * factors. They are (angle, sample, 2, row) and (sample, 2), and any may be empty.
+
+        The mix may be `thinned` by a factor for each ray, or all may go `into` a `Merger`'s rays in place of the sheet.
+        """
         assert not self._filed
         angles, samples = len(spectra) or len(mix.amounts), spectra.shape[1] or mix.lines.shape[1]
         first_angle, lines, amounts, group = mix
-        given = self.schedule.lengths, spectra, factors, lines, amounts, group, False
-        _native.spread_sheet(self._fields(rays), first_angle, angles, samples, *given)
+        lengths = self.schedule.lengths
+        if thinned.size:
+            lengths, amounts = lengths * (thinned != 0), amounts * thinned[first_angle:][:angles, None, None]
+        given = lengths, spectra, factors, lines, amounts, group, False
+        _native.spread_sheet(self._fields(rays), first_angle, angles, samples, *given, *into)
 
     def spread_fan(self, fan: Fan, rays: np.ndarray, plan: "_native.Plan") -> None:
         """`rays` are those of the plan."""

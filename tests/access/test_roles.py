@@ -61,6 +61,8 @@ BESIDES_COORDINATORS = {
     ("ledger", "POST", "/status"): {"ledger"},
     ("ledger", "POST", "/seats/remove"): {"ledger"},
     ("ledger", "POST", "/txn"): set(),
+    ("ledger", "GET", "/trials/rpc"): {"ledger"},
+    ("coordinator", "GET", "/trials/rpc"): set(),
 }
 
 

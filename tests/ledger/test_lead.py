@@ -1,32 +1,30 @@
-"""Three members' watch on etcd's lead, with a stand-in for etcd. The member under test has the seat 1."""
+"""Three members' watch on etcd's lead, mostly with a stand-in for etcd. The member under test has the seat 1."""
 
 import asyncio
 import contextlib
-import math
 import time
 
 import pytest
 
-from slicefarm.ledger.etcd.gateway import Committed, Header, Health, Metrics
+from slicefarm.ledger.etcd import lead
+from slicefarm.ledger.etcd.campaigns import start_campaign
+from slicefarm.ledger.etcd.gateway import Committed, Gateway, Header, Health, Metrics
 from slicefarm.ledger.etcd.keyspace import Keyspace
 from slicefarm.ledger.etcd.lead import Lead
 from slicefarm.ledger.protocol import Seat, Status
 from slicefarm.model.errors import Problem
+from slicefarm.net.keys import keys_of
+from tests.ledger.rig import TIMEOUT_S, eventually, everything, write_records
 
 
 class Etcd:
     """It is also the launcher's child, and its peers."""
 
     def __init__(self):
-        self.gateway, self.leader, self.sync_s, self.is_stuck = self, 1, 0.002, False
-        self.silent, self.dead, self.prods, self.pauses = set(), set(), 0, 0
-        self.echo_s = 0.002
+        self.gateway, self.leader, self.sync_s, self.is_stuck, self.keys = self, 1, 0.002, False, None
+        self.seats, self.outrun, self.behind, self.campaigns = {"b": 2, "c": 3}, set(), set(), []
         self.keyspace = Keyspace(self)
-        self.lead = Lead(self, self.keyspace, self, lambda: [Seat(seat, "", True) for seat in (1, 2, 3)])
-
-    @property
-    def heard_at(self):
-        return dict.fromkeys({2, 3} - self.dead, time.monotonic())
+        self.lead = Lead(self, self.keyspace, self, lambda: [Seat(seat, "", True) for seat in (3, 2, 1)])
 
     async def commit(self, steps):
         await asyncio.sleep(1000 if self.is_stuck else self.sync_s)
@@ -42,80 +40,77 @@ class Etcd:
     async def hand_lead_to(self, seat):
         self.leader = seat
 
-    @contextlib.contextmanager
-    def paused(self):
-        self.pauses, self.leader = self.pauses + 1, 2
-        yield
+    async def start_campaign(self, seat, *_):
+        self.campaigns.append(seat.id)
+        self.leader = 0 if seat.id in self.behind else seat.id
 
     async def statuses(self):
-        return {"b": Status(serving=True, seat_id=2, sync_s=0.002), "c": Status(serving=True, seat_id=3, sync_s=0.003)}
+        return {
+            name: Status(serving=True, seat_id=seat, sync_s=seat / 1000, lags=name in self.outrun)
+            for name, seat in self.seats.items()
+        }
 
-    async def prod(self, timeout_s):
-        self.prods += 1
-
-    async def time_large_packets(self, timeout_s):
-        times_s = {seat: math.inf if seat in self.silent else self.echo_s for seat in (2, 3)}
-        await asyncio.sleep(min(timeout_s, max(times_s.values())))
-        return times_s
-
-    async def be_prodded(self, seconds, usual_s=0.002):
+    async def be_doubted(self, seconds):
         for _ in range(round(4 * seconds)):
-            self.lead.prodded(usual_s)
+            self.lead.doubt()
             await asyncio.sleep(0.25)
 
 
 @pytest.fixture
-async def etcd():
-    watching = asyncio.create_task((etcd := Etcd()).lead.keep_watch())
+async def member(monkeypatch):
+    watching = asyncio.create_task((member := Etcd()).lead.keep_watch())
+    monkeypatch.setattr(lead, "start_campaign", member.start_campaign)
     await asyncio.sleep(0.01)
-    yield etcd
+    yield member
     assert not watching.done()
     watching.cancel()
 
 
-async def test_a_leader_whose_large_packets_are_lost_gives_up_the_lead_within_a_second(etcd):
-    etcd.silent = {2, 3}
-    await etcd.be_prodded(1)
-    assert etcd.pauses == 1
-    await etcd.be_prodded(2.5)
-    assert etcd.pauses == 1
+@pytest.mark.parametrize(("leader", "behind", "campaigns"), [(2, [], [1]), (2, [1], [1, 3]), (3, [], []), (1, [], [])])
+async def test_the_others_stand_for_election_in_turn_if_the_leader_is_outrun(member, leader, behind, campaigns):
+    member.leader, member.behind = leader, behind
+    await member.be_doubted(0.5)
+    member.lead.take_over_from("b")
+    await asyncio.sleep(0.2)
+    assert member.campaigns == campaigns and member.leader != 2
+    await member.be_doubted(3)
+    assert member.campaigns == campaigns
 
 
-@pytest.mark.parametrize(("silent", "dead"), [((), ()), ((2,), ()), ((2, 3), (3,))])
-async def test_it_keeps_the_lead_unless_the_others_could_do_without_it(etcd, silent, dead):
-    etcd.silent, etcd.dead = {*silent}, {*dead}
-    await etcd.be_prodded(2.5)
-    assert etcd.leader == 1
+async def test_late_commits_alone_do_not_move_the_lead(member):
+    await member.be_doubted(2.5)
+    assert (member.leader, member.campaigns) == (1, [])
 
 
-async def test_members_that_are_too_busy_to_prod_it_do_not_pass_for_a_broken_path(etcd):
-    etcd.silent = {2, 3}
-    await etcd.be_prodded(0.25)
-    await asyncio.sleep(2.5)
-    assert etcd.leader == 1
+@pytest.mark.parametrize(("outrun", "leader"), [([], 2), (["b"], 3)])
+async def test_a_leader_whose_disk_turns_slow_hands_over_to_a_sound_member_within_a_second(member, outrun, leader):
+    member.sync_s, member.outrun = 0.15, outrun
+    await member.be_doubted(1)
+    assert (member.leader, member.campaigns) == (leader, [])
 
 
-@pytest.mark.parametrize(("usual_s", "leader"), [(0.002, 2), (0.1, 1)])
-async def test_a_leader_hands_over_if_its_network_is_slow_and_the_others_is_not(etcd, usual_s, leader):
-    etcd.echo_s = 0.21
-    await etcd.be_prodded(1, usual_s)
-    assert (etcd.leader, etcd.pauses) == (leader, 0)
-
-
-async def test_a_leader_whose_disk_turns_slow_hands_over_within_a_second(etcd):
-    etcd.sync_s = 0.15
-    await etcd.be_prodded(1)
-    assert (etcd.leader, etcd.pauses) == (2, 0)
-
-
-async def test_a_commit_that_went_to_a_former_leader_is_refused_once_there_is_a_new_one(etcd):
-    for _ in range(100):
-        await etcd.keyspace.commit([])
-    assert not etcd.prods
-    etcd.leader, etcd.is_stuck = 2, True
-    committing = asyncio.create_task(etcd.keyspace.commit([]))
-    await asyncio.sleep(1)
-    assert etcd.prods and not committing.done()
-    etcd.leader = 3
+async def test_a_commit_that_went_to_a_former_leader_is_refused_once_there_is_a_new_one(member):
+    member.leader, member.is_stuck = 2, True
+    committing = asyncio.create_task(member.keyspace.commit([]))
+    await member.be_doubted(1)
+    assert not committing.done()
+    member.leader = 3
     with pytest.raises(Problem, match="changed its leader"):
         await asyncio.wait_for(committing, 0.3)
+
+
+async def test_a_real_etcd_takes_the_lead_when_it_is_told_to_stand_and_loses_no_write(etcd):
+    async def make_lead(gateway, keys):
+        """A member that lacks the latest entry loses, and stands again."""
+        while not (health := await eventually(gateway.health)).leads:
+            seat = next(it for it in await eventually(gateway.seats) if it.id == health.header.member_id)
+            await eventually(lambda: start_campaign(seat, health, keys))  # noqa: B023
+            await asyncio.sleep(1)
+
+    async with etcd.caller() as ledger, asyncio.timeout(3 * TIMEOUT_S):
+        records = {}
+        for member in (1, 2, 0):
+            records |= await write_records(ledger, f"before-{member}", 3)
+            async with contextlib.aclosing(Gateway(f"/proc/{etcd.children(member)[0].pid}/cwd/client:0")) as gateway:
+                await make_lead(gateway, keys_of(etcd.config, etcd.config.ledgers[member]))
+        assert await everything(ledger) == records

@@ -52,6 +52,13 @@ async def test_all_that_waits_on_an_outrun_path_goes_elsewhere_whatever_the_budg
     assert max(await asyncio.gather(*(network.transfer("ab") for _ in range(100)))) < 0.5
 
 
+async def test_a_sick_path_is_left_at_once_after_all_paths_have_been_held_up(network):
+    network.took_s = dict.fromkeys("abc", 2)
+    await network.stream(3)
+    network.took_s = {"a": 20}
+    assert await network.stream(2) < 1
+
+
 @pytest.mark.parametrize("took_s", [(1, 1, 1), (1, 1, 2)])
 async def test_overload_earns_no_strike_and_few_repeats(network, took_s):
     network.took_s = dict(zip("abc", took_s, strict=True))

@@ -107,3 +107,26 @@ async def test_stores_that_are_overloaded_or_twice_as_slow_are_not_shunned_and_g
             await asyncio.sleep(0.5)
         assert (await sending)["frame"] > 1
     assert len(asked) < 1.02 * 10 * FPS, len(asked)
+
+
+@simulated()
+async def test_stores_that_all_stall_now_and_then_get_few_repeats():
+    cluster, _ = await settled()
+    for name in STORES:  # One sync in a hundred then takes a second.
+        disk = disks.at(cluster.addressed[name].data_dir)
+        disk.slowness = 0.035 / disk.sync_s
+    asked = count_requests()
+    async with cluster.client() as client:
+        assert max((await stream(client, "g/stalls", 60)).values()) < 3
+    assert len(asked) < 1.02 * 60 * FPS, len(asked)
+
+
+@simulated()
+async def test_a_sender_that_is_80_ms_away_has_no_growing_backlog_and_repeats_little():
+    cluster, _ = await settled()
+    network.add(Fault(sources=["client"], delay_s=0.04))
+    network.add(Fault(targets=["client"], delay_s=0.04))
+    asked = count_requests()
+    async with cluster.client() as client:
+        assert (await stream(client, "g/far"))["frame"] < 1
+    assert len(asked) < 1.02 * 8 * FPS, len(asked)

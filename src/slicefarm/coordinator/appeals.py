@@ -24,6 +24,10 @@ class Appellant:
         self._name, self._ledger, self.callers = name, ledger, Callers()
         self._rest_s, self._rests_until = _FIRST_REST_S, -math.inf
 
+    @property
+    def is_resting(self) -> bool:
+        return time.monotonic() < self._rests_until
+
     def gave_way(self) -> None:
         """It rests twice as long each time, so that a small fault which keeps changing seldom moves the lead."""
         is_again = time.monotonic() < self._rests_until + _LONGEST_REST_S
@@ -34,8 +38,8 @@ class Appellant:
         numbers = itertools.count()
         while True:
             await asyncio.sleep(_EVERY_S)
-            waiting = self.callers.waiting(now_s := time.monotonic())
+            waiting = self.callers.waiting(time.monotonic())
             if waiting and could_take_over():
-                appeal = msgspec.msgpack.encode(Appeal(self._name, waiting, next(numbers), now_s < self._rests_until))
+                appeal = msgspec.msgpack.encode(Appeal(self._name, waiting, next(numbers), self.is_resting))
                 with contextlib.suppress(Problem):  # Its watch on the leader complains.
                     await self._ledger.transact(put={APPEAL_KEY: appeal})

@@ -42,6 +42,8 @@ READ_LEASE_S = 0.9 * _AFTER_STALL_S
 """The rest allows for clocks that run at different rates."""
 _BEATS_OF_PROOF = 3
 """After a stall, the first may be from before it, and the second a write whose answer the leader never hears."""
+_OUTRUN_S = 2.0
+"""A standby waits so much longer if its own network has just proved far slower than another coordinator's."""
 _POLL_S, _BEAT_S = 0.1, 0.3
 _NEXT_BEAT_S = 0.15
 """While the leader beats, a standby's read waits this long to go with the next beat. That costs the ledger nothing."""
@@ -168,6 +170,7 @@ class Standby:
         hold_back_s: float = 0,
         is_a_member: Callable[[], bool] = lambda: True,
         is_prepared: Callable[[], bool] = lambda: True,
+        is_outrun: Callable[[], bool] = lambda: False,
     ) -> Fence:
         """Watches the beat, and returns once this coordinator has taken over."""
         mine = Beat(self._name, secrets.token_hex(8), 0, self._url)
@@ -199,7 +202,7 @@ class Standby:
                 self._follow(None if holder.coordinator == self._name else holder.coordinator)
                 if answered_at > max(due, earliest) - _HEAD_START_S:
                     self._preparation.begin()
-                if asked_at >= earliest and (has_ended or asked_at > due) and is_a_member():
+                if asked_at >= earliest and (has_ended or asked_at > due + _OUTRUN_S * is_outrun()) and is_a_member():
                     put, claimed_at = {LEADER_KEY: claim}, time.monotonic()
                     if (await self._ledger.transact(expect={LEADER_KEY: value}, put=put)).succeeded:
                         self._follow(None)

@@ -37,6 +37,7 @@ from slicefarm.coordinator.upkeep.revocations import note_revoked
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import claim_folder
 from slicefarm.ledger.joining import join, keep_recorded, keep_stamped
+from slicefarm.ledger.trials import Trials
 from slicefarm.model.config import ClusterConfig, Node, node_named
 from slicefarm.model.engines import version_at
 from slicefarm.model.errors import Problem, unavailable
@@ -80,6 +81,7 @@ async def _run(config: ClusterConfig, node: Node) -> None:
                 coordinator.forwarder.keep_following(),
                 coordinator.keep_calling(),
                 coordinator.keep_appealing(),
+                coordinator.trials.run(),
                 Pulse(config, lambda: coordinator.fence).run(),
             )
 
@@ -91,8 +93,11 @@ class _Coordinator:
         self._loader = Loader(ledger)
         self._standby = Standby(ledger, name, self._loader, node_named(config.coordinators, name).url)
         self.turns, self.forwarder = Turns(), Forwarder(config, session, self._standby)
+        self.trials = Trials(config, name, lambda: config.membership.coordinators, self._require_able)
+        ledger.watching = self.trials.expecting_answer
         self._roll_caller = RollCaller(
-            config, name, session, lambda: self._standby.heard_at, self._is_prepared, lambda: ledger.disk_hangs
+            *(config, name, session, lambda: self._standby.heard_at, self._is_prepared, lambda: ledger.disk_hangs),
+            lags=lambda: self.trials.lags,
         )
         self._appellant, self._audience = Appellant(name, ledger), Audience()
         self.fence: Fence | None = None
@@ -109,6 +114,7 @@ class _Coordinator:
             web.get(RPC_PATH, self._serve_node),
             web.get(STANDBY_PATH + RPC_PATH, functools.partial(serve_standby, self._config, self._name, self.turns)),
             self._roll_caller.route(),
+            self.trials.route(),
             health_route(lambda: self._term.fence.probably_leads if self._term else self._roll_caller.is_able()),
             *web_page.routes(self._config),
             *openapi.routes(self._config),
@@ -119,7 +125,9 @@ class _Coordinator:
         while True:
             reading_ahead = asyncio.create_task(self._loader.keep_reading_settings(self._config.membership))
             try:
-                fence = self.fence = await self._standby.win(hold_back_s, self._is_a_member, self._is_prepared)
+                fence = self.fence = await self._standby.win(
+                    hold_back_s, self._is_a_member, self._is_prepared, self._is_outrun
+                )
             finally:
                 reading_ahead.cancel()
             log.info("Leading, in term %s.", fence.term, extra={"event": "leading", "term": fence.term})
@@ -139,15 +147,23 @@ class _Coordinator:
     def _is_prepared(self) -> bool:
         return self._loader.has_read_ahead
 
+    def _is_outrun(self) -> bool:
+        """So lately that its rival still runs."""
+        return time.monotonic() < self.trials.outrun_at + SILENCE_S
+
     async def keep_calling(self) -> None:
         await self._roll_caller.keep_calling(lambda: self._term.farm if self._term else None)
 
     async def keep_appealing(self) -> None:
-        def could_take_over() -> bool:
-            is_fit = self._is_a_member() and self._is_prepared() and self._roll_caller.is_able()
-            return is_fit and not self.fence and handshake_of(self._session).version >= APPEALS
+        await self._appellant.keep_appealing(lambda: self._could_take_over() and not self.trials.is_outrun)
 
-        await self._appellant.keep_appealing(could_take_over)
+    def _could_take_over(self) -> bool:
+        is_fit = self._is_a_member() and self._is_prepared() and self._roll_caller.is_able()
+        return is_fit and not self.fence and handshake_of(self._session).version >= APPEALS
+
+    def _require_able(self) -> None:
+        if not (self.fence or (self._could_take_over() and not self._appellant.is_resting)):
+            raise unavailable("This coordinator cannot lead just now.")
 
     async def _lead(self, fence: Fence) -> None:
         self._not_loading.clear()
@@ -180,6 +196,10 @@ class _Coordinator:
                 await term.settle()
                 raise DeposedError("it has left the cluster")
 
+        async def give_way_if_outrun() -> None:
+            rival = await self.trials.next_verdict()
+            raise IsolatedError(f"its network is far slower than that of {rival}", rival)
+
         try:
             await run_together(
                 term.keep_writing(),
@@ -196,6 +216,7 @@ class _Coordinator:
                 keep_one_for_each(members, members.keys, functools.partial(keep_calling_back, farm, stores)),
                 keep_one_for_each(members, archiving, functools.partial(keep_asking_for_archive, farm, stores)),
                 keep_up_with(members, resign_if_gone),
+                give_way_if_outrun(),
                 Prober(term, stores).keep_probing(),
             )
         finally:

@@ -41,6 +41,7 @@ class _Candidacy(msgspec.Struct):
     """It hears the ledger, has read ahead, and can be called."""
     nodes: set[str]
     """The stores and ledger members in its configuration."""
+    lags: bool = False
 
 
 class RollCaller:
@@ -52,9 +53,10 @@ class RollCaller:
         ledger_heard_at: Callable[[], float],
         is_prepared: Callable[[], bool] = lambda: True,
         disk_hangs: Callable[[], bool] = lambda: False,
+        lags: Callable[[], bool] = lambda: False,
     ) -> None:
         self._config, self._name, self._session, self._ledger_heard_at = config, name, session, ledger_heard_at
-        self._is_prepared, self._disk_hangs = is_prepared, disk_hangs
+        self._is_prepared, self._disk_hangs, self._lags = is_prepared, disk_hangs, lags
         self.latest, self._expiry = RollCall(), Expiry(node_named(config.coordinators, name), config.authority)
 
     def is_able(self) -> bool:
@@ -66,7 +68,7 @@ class RollCaller:
     def route(self) -> web.RouteDef:
         async def could_lead(_: web.Request) -> web.Response:
             nodes = _described(self._config, self._config.membership)
-            return message_response(_Candidacy(self.is_able() and self._is_prepared(), nodes))
+            return message_response(_Candidacy(self.is_able() and self._is_prepared(), nodes, self._lags()))
 
         return web.post(_PATH, could_lead)
 
@@ -90,8 +92,9 @@ class RollCaller:
             syncs_s = {name: status.sync_s for name, status in members.items() if status.sync_s}
             heard = {name for status in members.values() for name in status.hears}
             slow = slow_members(members)
+            lagging = [name for answers in (members, standbys) for name, it in answers.items() if it.lags]
             self.latest = RollCall(
-                self._name, coordinators, serving, voters, leads, greeted, [*members], syncs_s, heard, slow
+                self._name, coordinators, serving, voters, leads, greeted, [*members], syncs_s, heard, slow, lagging
             )
             if farm:
                 farm.roll_called(self.latest)

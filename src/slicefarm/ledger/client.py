@@ -98,6 +98,8 @@ class Ledger:
         self._latency_s, self._served_at = 0.0, -math.inf
         self.gathers_s = 0.0
         """The last addition was answered so long before the next can be made."""
+        self.watching: Callable[[float], contextlib.AbstractContextManager[object]] = contextlib.nullcontext
+        """Around each attempt, with how long the ledger may hold it."""
         self._alarm_logged = self._is_stranger = False
         self._standing_changed, self._complaints = Bell(), Complaints(log)
 
@@ -327,7 +329,8 @@ class Ledger:
 
     async def _attempt(self, member: str, request: Request, timeout_s: float) -> Reply:
         began = time.monotonic()
-        reply = await (self._call_patiently if request.txn.add else self._call)(member, request, timeout_s)
+        with self.watching(request.may_wait_s):
+            reply = await (self._call_patiently if request.txn.add else self._call)(member, request, timeout_s)
         if request.txn.add or not request.may_wait_s:
             self._latency_s += (time.monotonic() - began - self._latency_s) / 4
         return reply

@@ -200,6 +200,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """It has just applied a write of its own, so its disk and its way to a majority work."""
     disk_hangs: bool = False
     """The other members then treat it as silent, so it loses its vote like one that is dead."""
+    lags: bool = False
+    """Its network has lately been far slower than the others'."""
     expired: bool = False
     """Its certificate is, so it answers only on connections that are open already."""
     reaches: list[int] = []

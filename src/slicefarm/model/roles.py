@@ -13,7 +13,7 @@ _ROUTES: dict[tuple[Role, Role], set[str]] = {
     ("store", "store"): {"greetings", "manifests", "remains", "pieces", "places", "noise", *_WRITES_OF_STORES},
     ("store", "coordinator"): {"rpc"},
     ("store", "ledger"): {"rpc"},
-    ("ledger", "ledger"): {"greetings", "status", "seats", "copy"},
+    ("ledger", "ledger"): {"greetings", "status", "seats", "copy", "trials"},
 }
 """By caller and server, the first parts of the paths."""
 GREETING = "/greetings"

@@ -2,9 +2,11 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine, Iterable
-from typing import Any, NoReturn
+from typing import Any, NoReturn, TypeVar
 
 from slicefarm.model.membership import Membership
+
+T = TypeVar("T")
 
 
 async def keep_up_with(members: Membership, act: Callable[[], Coroutine[Any, Any, None]]) -> NoReturn:
@@ -18,15 +20,15 @@ async def keep_up_with(members: Membership, act: Callable[[], Coroutine[Any, Any
 
 
 async def keep_one_for_each(
-    members: Membership, names: Callable[[], Iterable[str]], loop: Callable[[str], Coroutine[Any, Any, None]]
+    members: Membership, names: Callable[[], Iterable[T]], loop: Callable[[T], Coroutine[Any, Any, None]]
 ) -> None:
     """Runs the loop for each of these names, for as long as it is among them."""
-    running: dict[str, asyncio.Task[None]] = {}
+    running: dict[T, asyncio.Task[None]] = {}
 
     async def adjust() -> None:
         for name in running.keys() - (wanted := set(names())):
             running.pop(name).cancel()
-        running.update({name: loops.create_task(loop(name)) for name in sorted(wanted - running.keys())})
+        running.update({name: loops.create_task(loop(name)) for name in sorted(wanted - running.keys(), key=str)})
 
     async with asyncio.TaskGroup() as loops:
         await keep_up_with(members, adjust)

@@ -2,7 +2,7 @@
 
 Each transfer is *due* after twice the time that other peers usually take for its size. Then it also goes elsewhere,
 and `Paths` hears how that race ended. Peers that are all slow must not get more work for it. So such a *hedge* is paid
-for from a budget that answers refill, unless the first path is down or has a strike.
+for from a budget that answers refill. If the first path has a strike, the budget may go into debt.
 """
 
 import asyncio
@@ -25,10 +25,9 @@ T = TypeVar("T")
 _LOOK_AGAIN_S, _LEAST_DELAY_S = 0.1, 0.15
 _SPARE_ATTEMPTS = 2
 _FIRST_GUESS_BYTES_PER_S = 5e6
-_MOST_HEDGES, _HEDGES_AN_ANSWER, _REFUND = 4.0, 0.0125, 0.75
-"""A hedge that outruns the first attempt has found room, and so earns most of its price back."""
-_DELAYS_BEYOND_THE_BUDGET = 4
-"""One at a time is then hedged all the same, since a stuck path brings no answers that would refill it."""
+_MOST_HEDGES, _MOST_DEBT, _HEDGES_AN_ANSWER = 4.0, 12.0, 0.01
+_DELAYS_BEYOND_THE_BUDGET, _WAIT_IN_DEBT_S = 4, 1.5
+"""One at a time is then hedged on credit, since a stuck path brings no answers that would refill it."""
 _OUTRUN, _MUCH_QUICKER = 3, 8
 
 ON_UPLOAD = ContextVar[Callable[[], None]]("on_upload", default=lambda: None)
@@ -192,11 +191,24 @@ class Hedger:
         waited_s = took_s = (now_s := time.monotonic()) - attempt.began_s
         if took_s < min(self._least_delay_s, _LEAST_DELAY_S):
             return 0
-        if self._shares_a_link and not self.paths.strikes(attempt.peer):
-            later = (it for it in self._latest.values() if it.peer != attempt.peer and it.began_s > attempt.began_s)
-            if not any(it.size_bytes * took_s > _MUCH_QUICKER * attempt.size_bytes * it.took_s for it in later):
-                waited_s = now_s - attempt.moved_s
-        return waited_s / self.delay_s(attempt.size_bytes, attempt.peer, attempt.is_trial)
+        overtaking_s = self._overtaking_s(attempt)
+        if self._shares_a_link and not self.paths.strikes(attempt.peer) and took_s < _MUCH_QUICKER * overtaking_s:
+            waited_s = now_s - attempt.moved_s
+        delay_s = self.delay_s(attempt.size_bytes, attempt.peer, attempt.is_trial)
+        if not self._has_since_completed(attempt):  # What is usual may be from a time when all paths were held up.
+            delay_s = min(delay_s, max(self._least_delay_s, _MUCH_QUICKER * overtaking_s))
+        return waited_s / delay_s
+
+    def _overtaking_s(self, attempt: _Attempt) -> float:
+        """The least that so many bytes have just taken to another peer, in a transfer that began after this one."""
+        others = (it for it in self._latest.values() if it.peer not in (attempt.peer, self._own_name))
+        later = (it for it in others if it.began_s > attempt.began_s)
+        return min((it.took_s * attempt.size_bytes / max(1, it.size_bytes) for it in later), default=math.inf)
+
+    def _has_since_completed(self, attempt: _Attempt) -> bool:
+        """Whether its path has done as much in a later transfer. Then only this one straggles."""
+        latest = self._latest.get(attempt.peer)
+        return bool(latest and latest.began_s > attempt.began_s and 2 * latest.size_bytes >= attempt.size_bytes)
 
     def _may_add(self, lateness: Sequence[tuple[_Attempt, float]], next_peer: str, machine: str, missing: int) -> bool:
         """Takes from the budget, if the further attempt is a hedge."""
@@ -205,24 +217,31 @@ class Hedger:
         paths = self.paths
 
         def is_given_up(peer: str, delays: float) -> bool:
-            is_worse = delays >= 1 and paths.strikes(peer) > paths.strikes(next_peer)
+            is_worse = delays >= 1 and paths.is_worse(peer, next_peer)
             return (is_worse or paths.is_down(peer)) and not paths.is_down(next_peer)
 
         alive = {each.machine: delays for each, delays in lateness if not is_given_up(each.peer, delays)}
         if len(alive) < missing and machine not in alive:
+            self._spend(any(not paths.is_down(each.peer) for each, _ in lateness if each.machine not in alive))
             return True
         # Each spare attempt doubles the wait, so that a slow network is not made slower.
         needed = 2.0 ** (len(lateness) - missing)
         if self._hedges_left < 1:
             needed *= _DELAYS_BEYOND_THE_BUDGET
-            if time.monotonic() < self._hedged_s + needed * self.delay_s(lateness[0][0].size_bytes):
+            first, delays = max(lateness, key=lambda each: each[1])
+            waited_s, since_s = time.monotonic() - first.began_s, time.monotonic() - self._hedged_s
+            if delays * since_s < needed * waited_s or (self._hedges_left < 0 and waited_s < _WAIT_IN_DEBT_S):
                 return False
         elif self._is_eager:  # The fewer are left, the more it keeps them for the worst stragglers.
             needed *= math.sqrt(_MOST_HEDGES / self._hedges_left)
         if sum(delays < needed for delays in alive.values()) >= missing:
             return False
-        self._hedges_left, self._hedged_s = max(0, self._hedges_left - 1), time.monotonic()
+        self._spend(1)
+        self._hedged_s = time.monotonic()
         return True
+
+    def _spend(self, hedges: int) -> None:
+        self._hedges_left = max(-_MOST_DEBT, self._hedges_left - hedges)
 
     def _end(self, attempt: _Attempt) -> None:
         attempt.took_s = time.monotonic() - attempt.began_s
@@ -240,11 +259,8 @@ class Hedger:
             self._hedges_left = min(_MOST_HEDGES, self._hedges_left + _HEDGES_AN_ANSWER)
 
     def _judge(self, loser: _Attempt, winner: _Attempt) -> None:
-        """If its path has since completed as much, only this one transfer has straggled."""
         if (took_s := time.monotonic() - loser.began_s) <= _OUTRUN * winner.took_s or loser.began_s >= winner.began_s:
             return
         self.rotation.learn(loser.peer, loser.size_bytes, took_s)
-        self._hedges_left = min(_MOST_HEDGES, self._hedges_left + _REFUND)
-        latest = self._latest.get(loser.peer)
-        if not (latest and latest.began_s > loser.began_s and 2 * latest.size_bytes >= loser.size_bytes):
+        if not self._has_since_completed(loser):
             self.paths.strike(loser.peer, loser.began_s, loser.size_bytes)

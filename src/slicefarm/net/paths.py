@@ -47,6 +47,12 @@ class Paths:
             return 0
         return strikes.number if time.monotonic() < strikes.last_s + _FORGOTTEN_S else 0
 
+    def is_worse(self, peer: str, other: str) -> bool:
+        """It has more strikes, or a later one. The fault may have moved."""
+        if not (own := self.strikes(peer)) or own > self.strikes(other):
+            return own > 0
+        return self._strikes[peer].last_s > self._strikes[other].last_s
+
     def comes_last(self, peer: str) -> bool:
         """For a transfer that can go elsewhere if it is late."""
         is_waiting = self.strikes(peer) > 0 and (self.under_way[peer] > 0 or self._strikes[peer].rested_s < 0)

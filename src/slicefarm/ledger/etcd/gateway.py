@@ -87,6 +87,7 @@ class Health(msgspec.Struct):
     """The seat that this member follows, if any."""
     errors: list[str] = []
     header: Header = msgspec.field(default_factory=Header)
+    version: str = ""
 
     @property
     def leads(self) -> bool:

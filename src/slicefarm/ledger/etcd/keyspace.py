@@ -56,14 +56,7 @@ class Keyspace:
         self._durable = 0
         """No salvage would drop the revisions up to this one. See `commit_durably`."""
         self.committed_at = -math.inf
-        self.began_to_wait = Bell()
-        self._waits_since: float | None = None
         self._under_way: dict[asyncio.Timeout, float] = {}
-
-    @property
-    def waited_s(self) -> float | None:
-        """Since the first commit that began after the last one succeeded."""
-        return None if self._waits_since is None else time.monotonic() - self._waits_since
 
     async def apply(self, requests: list[Request], founding: Founding) -> list[Reply | Problem]:
         """Applies concurrent requests in some order."""
@@ -276,9 +269,6 @@ class Keyspace:
         await _in_lanes(lane, lanes)
 
     async def commit(self, steps: Sequence[Json], tick: bytes = b"") -> Committed:
-        if self._waits_since is None:
-            self._waits_since = time.monotonic()
-            self.began_to_wait.ring()
         try:
             async with asyncio.timeout(None) as ending:
                 self._under_way[ending] = time.monotonic()
@@ -287,7 +277,7 @@ class Keyspace:
             raise unavailable("etcd has changed its leader.") from error
         finally:
             self._under_way.pop(ending, None)
-        self.committed_at, self._waits_since = time.monotonic(), None
+        self.committed_at = time.monotonic()
         return committed
 
     def give_up_commits(self, began_before_s: float) -> None:

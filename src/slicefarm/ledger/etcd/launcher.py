@@ -30,6 +30,7 @@ from slicefarm.ledger.etcd import rules
 from slicefarm.ledger.etcd.disk import Disk
 from slicefarm.ledger.etcd.incarnation import Incarnation, UnannouncedError
 from slicefarm.ledger.etcd.layout import LOSS, Contents
+from slicefarm.ledger.etcd.lead import Lead
 from slicefarm.ledger.etcd.peers import Peers, peer_routes
 from slicefarm.ledger.etcd.process import Child, Spawner, peer_url
 from slicefarm.ledger.etcd.salvage import salvage
@@ -80,7 +81,6 @@ class Launcher:
             lambda: running().keyspace,
             lambda: running().served_founding(),
             self._disk,
-            lambda usual_s: running().lead.prodded(usual_s),
         )
         return [*routes, web.post(WITHOUT_PATH, self._excuse)]
 
@@ -160,6 +160,9 @@ class Launcher:
     async def stamps(self) -> dict[str, int]:
         incarnation = self._running()
         return await incarnation.keyspace.stamps(incarnation.served_founding())
+
+    def lead(self) -> Lead | None:
+        return self._incarnation.lead if self._incarnation and self._incarnation.founding else None
 
     def _running(self) -> Incarnation:
         if self._incarnation is None:

@@ -2,14 +2,12 @@
 
 import asyncio
 import logging
-import math
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from typing import Literal, TypeVar
 
 import aiohttp
-import msgspec
 from aiohttp import web
 
 from slicefarm.ledger.etcd.disk import Disk
@@ -22,7 +20,6 @@ from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem
 from slicefarm.net.calls import call
 from slicefarm.net.complaints import Complaints
-from slicefarm.net.greeter import PADDING
 from slicefarm.net.handshake import IncompatibleError
 from slicefarm.net.server import message_response, read_message
 
@@ -33,7 +30,6 @@ T = TypeVar("T")
 _STATUS_TIMEOUT_S = 1.0
 _SILENT_AFTER = 2
 """Timeouts in a row. Each step of a restart would otherwise wait for a member that is paused."""
-_ECHOES = 4
 _COPY_TIMEOUT_S = 120.0
 _PAGE_TIMEOUT_S = 5.0
 _LEAST_TIMEOUT_S, _MOST_TIMEOUT_S = 0.3, 20.0
@@ -45,7 +41,6 @@ def peer_routes(
     keyspace: Callable[[], Keyspace],
     founding: Callable[[], Founding],
     disk: Disk,
-    on_prod: Callable[[float], None],
 ) -> list[web.RouteDef]:
     def change(verb: str, method: Callable[[Membership, T], Awaitable[None]], subject: type[T]) -> web.RouteDef:
         async def handle(request: web.Request) -> web.Response:
@@ -63,16 +58,7 @@ def peer_routes(
     async def served(_: web.Request) -> web.Response:
         return message_response(founding())
 
-    async def prod(request: web.Request) -> web.Response:
-        on_prod(await read_message(request, float))
-        return message_response(None)
-
-    async def echo(request: web.Request) -> web.Response:
-        return message_response(await read_message(request, bytes))
-
     return [
-        web.post("/seats/prod", prod),
-        web.post("/seats/echo", echo),
         change("add", Membership.add_learner, str),
         change("enrol", Membership.enrol, int),
         change("promote", Membership.promote, int),
@@ -91,9 +77,8 @@ class Peers:
         self._complaints = Complaints(log)
         self.heard: dict[str, int | None] = {}
         self.heard_at: dict[int | None, float] = {}
-        self._seats: dict[str, int | None] = {}
+        self.seats: dict[str, int | None] = {}
         """As each last said."""
-        self._prods_s: dict[str, float] = {}
         self._outdated: dict[str, str] = {}
         self._silences, self._probes = Counter[str](), dict[str, asyncio.Task[None]]()
 
@@ -124,40 +109,9 @@ class Peers:
         await asyncio.gather(*(ask(*each) for each in self._urls.items() if self._silences[each[0]] < _SILENT_AFTER))
         sound = {name: status for name, status in answers.items() if not status.disk_hangs}
         self.heard = {name: status.seat_id for name, status in sound.items()}
-        self._seats |= self.heard
+        self.seats |= self.heard
         self.heard_at |= dict.fromkeys(self.heard.values(), time.monotonic())
         return sound
-
-    async def prod(self, timeout_s: float) -> None:
-        """It tells each how soon the quickest of the others last answered."""
-
-        async def prod_one(name: str) -> None:
-            usual_s = min((took_s for other, took_s in self._prods_s.items() if other != name), default=math.inf)
-            self._prods_s[name] = await self._time(name, "prod", usual_s, timeout_s)
-
-        await asyncio.gather(*map(prod_one, self._urls))
-
-    async def time_large_packets(self, timeout_s: float) -> dict[int | None, float]:
-        """By seat, the slowest of a few round trips."""
-
-        async def slowest_s(name: str) -> float:
-            times_s = [0.0]
-            while len(times_s) <= _ECHOES and max(times_s) < timeout_s / 3:
-                times_s.append(await self._time(name, "echo", PADDING, timeout_s))
-            return max(times_s)
-
-        seats = {name: seat for name, seat in self._seats.items() if name in self._urls}
-        return dict(zip(seats.values(), await asyncio.gather(*map(slowest_s, seats)), strict=True))
-
-    async def _time(self, name: str, verb: str, message: object, timeout_s: float) -> float:
-        """Infinite after the timeout. A refusal is an answer."""
-        began_s = time.monotonic()
-        try:
-            await call(self._session, f"{self._urls[name]}/seats/{verb}", message, msgspec.Raw, timeout_s)
-        except Problem as problem:
-            if isinstance(problem.__cause__, TimeoutError):
-                return math.inf
-        return time.monotonic() - began_s
 
     def why_outdated(self) -> str | None:
         return min(self._outdated.values(), default=None)

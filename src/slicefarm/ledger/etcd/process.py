@@ -7,7 +7,6 @@ import logging
 import os
 import re
 import shutil
-import signal
 import socket
 import subprocess
 import tempfile
@@ -94,22 +93,11 @@ def _dotted(version: Version) -> str:
 class Child:
     gateway: Gateway
     process: asyncio.subprocess.Process
+    keys: Keys
 
     def raise_if_exited(self) -> None:
         if self.process.returncode is not None:
             raise unavailable(f"etcd exited with status {self.process.returncode}.")
-
-    @contextlib.contextmanager
-    def paused(self) -> Iterator[None]:
-        def send(number: int) -> None:
-            with contextlib.suppress(ProcessLookupError):
-                self.process.send_signal(number)
-
-        send(signal.SIGSTOP)
-        try:
-            yield
-        finally:
-            send(signal.SIGCONT)
 
     async def answers(self) -> None:
         """Returns once etcd serves, which it does when it has applied the log up to its own arrival."""
@@ -179,7 +167,7 @@ class Spawner:
             relay = asyncio.create_task(_log_output(process))
             try:
                 async with contextlib.aclosing(Gateway(socket_path)) as gateway:
-                    yield Child(gateway, process)
+                    yield Child(gateway, process, self._keys)
             finally:
                 with contextlib.suppress(ProcessLookupError):
                     process.kill()

@@ -1,4 +1,4 @@
-"""As much of protobuf as etcd's files need: numbers and bytes, under tags of one byte."""
+"""As much of protobuf as etcd's files and elections need: numbers and bytes, under tags of one byte."""
 
 _KIND, _TEXT = 0x07, 2
 
@@ -15,6 +15,15 @@ def fields(message: bytes) -> tuple[dict[int, bytes], dict[int, int]]:
     if at > len(message):
         raise IndexError("an entry is cut short")
     return texts, numbers
+
+
+def numbered(*numbers: int) -> bytes:
+    """A message with these as its first fields."""
+    message = bytearray()
+    for field, number in enumerate(numbers, 1):
+        *lower, highest = (number >> shift & 0x7F for shift in range(0, number.bit_length() or 1, 7))
+        message += bytes([field << 3, *(0x80 | group for group in lower), highest])
+    return bytes(message)
 
 
 def _varint(message: bytes, at: int) -> tuple[int, int]:

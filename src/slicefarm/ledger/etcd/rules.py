@@ -382,5 +382,6 @@ def quicker_seat(own_sync_s: float, seats: list[Seat], peers: Mapping[str, Statu
     others, voters = sum(peer.serving for peer in peers.values()), sum(seat.votes for seat in seats)
     if own_sync_s > ELECTIONS_SYNC_S and 2 * others <= voters:
         return None
-    quicker = [peer for peer in peers.values() if peer.serving and peer.sync_s and 4 * peer.sync_s < own_sync_s]
+    sound = (peer for peer in peers.values() if peer.serving and not peer.lags)
+    quicker = [peer for peer in sound if peer.sync_s and 4 * peer.sync_s < own_sync_s]
     return min(quicker, key=lambda peer: peer.sync_s or 0).seat_id if quicker else None

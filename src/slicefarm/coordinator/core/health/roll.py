@@ -33,6 +33,8 @@ class RollCall:
     """The ledger's members that another member hears, at the address that it has."""
     slow: Collection[str] = ()
     """The ledger's members whose disks are too slow for a majority to rely on."""
+    lagging: Collection[str] = ()
+    """The members and standbys whose networks are far slower than their rivals'."""
 
     @property
     def quick_ledgers(self) -> set[str]:

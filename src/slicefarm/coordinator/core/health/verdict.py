@@ -90,6 +90,7 @@ def judge(farm: Farm, leader: str) -> Health:
     kinds: tuple[Kind, ...] = ("missed_deadline", "scan_failed", "wrong_result", "scheduling_errors")
     found |= {kind: [incident.name for incident in farm.logbook.recent(kind)] for kind in kinds}
     found |= farm.slowness.found()
+    found["slow_link"] = [*(f"that of {name}" for name in called.lagging), *found.get("slow_link", ())]
     found["missed_deadline"] = list(dict.fromkeys([*farm.tails.overdue_scans(), *found["missed_deadline"]]))
     found["wrong_result"] = {*found["wrong_result"], *(worker.report.name for worker in running if worker.set_aside)}
     members, standing_by = fleet.members, {*called.coordinators} - unreached

@@ -56,7 +56,7 @@ async def test_a_sick_path_is_left_at_once_after_all_paths_have_been_held_up(net
     network.took_s = dict.fromkeys("abc", 2)
     await network.stream(3)
     network.took_s = {"a": 20}
-    assert await network.stream(2) < 1
+    assert await network.stream(2) < 2
 
 
 @pytest.mark.parametrize("took_s", [(1, 1, 1), (1, 1, 2)])

@@ -13,7 +13,7 @@ from tests.system.test_sick_nodes import COORDINATORS, alarms, leaders, settled
 from tests.system.test_sick_paths import stream
 
 LEDGERS = ["ledger-0", "ledger-1", "ledger-2"]
-BAD_PORTS = [{"loss": 0.2}, {"delay_s": 0.15}, {"bytes_per_s": 20e3}, {"most_bytes": 1500}]
+BAD_PORTS = [{"loss": 0.2}, {"delay_s": 0.15}, {"most_bytes": 1500}]
 
 
 def sicken(machines, **how):
@@ -41,8 +41,14 @@ def note_verdicts():
     return outrun
 
 
-@pytest.mark.parametrize("how", BAD_PORTS, ids=str)
-@pytest.mark.parametrize("who", ["leader", "standby", "ledger-0"])
+@pytest.mark.parametrize(
+    ("who", "how"),
+    [
+        *((who, how) for who in ("leader", "standby", "ledger-0") for how in BAD_PORTS),
+        *((who, {"bytes_per_s": 20e3}) for who in ("leader", "ledger-0")),  # A standby needs less than that.
+    ],
+    ids=str,
+)
 @simulated()
 async def test_a_coordinator_or_a_member_behind_a_bad_port_costs_seconds_and_does_not_lead(who, how):
     (cluster, leader), outrun = await settled(), note_verdicts()

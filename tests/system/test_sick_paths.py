@@ -117,7 +117,7 @@ async def test_stores_that_all_stall_now_and_then_get_few_repeats():
         disk.slowness = 0.035 / disk.sync_s
     asked = count_requests()
     async with cluster.client() as client:
-        assert max((await stream(client, "g/stalls", 60)).values()) < 3
+        assert max((waits := await stream(client, "g/stalls", 60)).values()) < 3, waits
     assert len(asked) < 1.02 * 60 * FPS, len(asked)
 
 

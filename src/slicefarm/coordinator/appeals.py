@@ -38,8 +38,9 @@ class Appellant:
         numbers = itertools.count()
         while True:
             await asyncio.sleep(_EVERY_S)
-            waiting = self.callers.waiting(time.monotonic())
-            if waiting and could_take_over():
+            if not could_take_over():  # Nodes that are cut off along with this standby say nothing of the leader.
+                self.callers = Callers()
+            if waiting := self.callers.waiting(time.monotonic()):
                 appeal = msgspec.msgpack.encode(Appeal(self._name, waiting, next(numbers), self.is_resting))
                 with contextlib.suppress(Problem):  # Its watch on the leader complains.
                     await self._ledger.transact(put={APPEAL_KEY: appeal})

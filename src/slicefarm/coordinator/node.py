@@ -155,7 +155,11 @@ class _Coordinator:
         await self._roll_caller.keep_calling(lambda: self._term.farm if self._term else None)
 
     async def keep_appealing(self) -> None:
-        await self._appellant.keep_appealing(lambda: self._could_take_over() and not self.trials.is_outrun)
+        def is_sound() -> bool:
+            is_in_touch = time.monotonic() - self._standby.heard_at < SILENCE_S and not self.trials.is_outrun
+            return is_in_touch and self._could_take_over()
+
+        await self._appellant.keep_appealing(is_sound)
 
     def _could_take_over(self) -> bool:
         is_fit = self._is_a_member() and self._is_prepared() and self._roll_caller.is_able()

@@ -210,6 +210,10 @@ class Ingest:
                     self._silent.add(url)
                     self._greet(url)
                 raise
+            except asyncio.CancelledError:
+                if self._hedger.paths.strikes(url):  # It was outrun before its silence could show.
+                    self._greet(url, silent_after_s=_SLOW_S)
+                raise
             finally:
                 (self._quick.add if took_s < _QUICK_S else self._quick.discard)(url)
                 if time.monotonic() - began > _SLOW_S:
@@ -230,13 +234,15 @@ class Ingest:
                 ranked[: len(sound)] = urls.in_turn(sound, size_bytes, self._keeps_up)
         return ranked[:_MOST_TRIED]
 
-    def _greet(self, url: str) -> None:
+    def _greet(self, url: str, silent_after_s: float = _ATTEMPT_TIMEOUT_S) -> None:
         """Until the store answers, so that no frame is spent on finding out whether it is back."""
 
         async def greet() -> None:
+            overdue = asyncio.get_running_loop().call_later(silent_after_s, self._silent.add, url)
             while True:
                 with contextlib.suppress(Problem):
                     await self._pool.exchange("HEAD", url, "/v1/")
+                    overdue.cancel()
                     return self._silent.discard(url)
                 await asyncio.sleep(_GREET_AGAIN_S * random.uniform(0.5, 1))
 

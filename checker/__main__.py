@@ -26,7 +26,7 @@ from checker.judge.shares import SHARE_RULES
 from checker.judge.timing import longest_fetch_s, longest_silence_s
 from checker.lab.cluster import Cluster
 from checker.lab.layout import Layout
-from checker.lab.plan import AT_A_FACILITY, BAD_PORTS, KINDS, draw_plan
+from checker.lab.plan import AT_A_FACILITY, BAD_PORTS, KINDS, SICK, draw_plan
 from checker.lab.scarcity import GUPS_BESIDE_MEMORY, short_of
 from checker.lab.system import why_impossible
 from checker.overload import WORKERS, overload_layout, run_overload
@@ -82,7 +82,8 @@ def campaign(
     out: Out = RESULTS,
 ) -> None:
     """Run a cluster on this machine under seeded faults, once for each seed."""
-    unknown = f"the kinds are {', '.join(known := [*KINDS, *BAD_PORTS])}, or else only {', '.join(AT_A_FACILITY)}"
+    known = [*KINDS, *BAD_PORTS, *[kinds] * (kinds in SICK)]
+    unknown = f"the kinds are {', '.join(known)}, or else only {', '.join(AT_A_FACILITY)}, or one of {', '.join(SICK)}"
     for kind in () if AT_A_FACILITY.keys() >= {*kinds.split(",")} else kinds.split(","):
         if reason := why_impossible(kind) if kind in known else unknown:
             raise typer.BadParameter(f"Leave out {kind!r}: {reason}.", param_hint="--kinds")

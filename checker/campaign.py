@@ -13,7 +13,7 @@ from checker.history import Call, Declared, Drained, Fault, History
 from checker.judge import Verdict, judge
 from checker.judge.story import stories
 from checker.judge.timing import lone_outages, longest_fetch_s, longest_silence_s
-from checker.lab.plan import AT_A_FACILITY, BAD_PORTS, EVERY_ROLE, IN_PARTS, KINDS
+from checker.lab.plan import AT_A_FACILITY, BAD_PORTS, EVERY_ROLE, IN_PARTS, KINDS, SICK
 from checker.lab.system import PRIVATE, why_unprivileged
 from checker.series import judge_series
 
@@ -103,7 +103,8 @@ class Tally:
         if self.faults:
             lines.append(f"{'':14}" + "".join(f"{role:>12}" for role in EVERY_ROLE))
             kinds = [kind for kind in KINDS if kind not in IN_PARTS]  # Those count as their plain kinds.
-            kinds += [kind for kind in (*AT_A_FACILITY, *BAD_PORTS) if any(self.faults[kind, r] for r in EVERY_ROLE)]
+            apart = (*AT_A_FACILITY, *BAD_PORTS, *SICK)
+            kinds += [kind for kind in apart if any(self.faults[kind, r] for r in EVERY_ROLE)]
             lines += [f"{kind:14}" + "".join(f"{self.faults[kind, r]:12}" for r in EVERY_ROLE) for kind in kinds]
         if self.silences_s:
             lines.append(

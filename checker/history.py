@@ -102,6 +102,8 @@ class Call(Entry, frozen=True, kw_only=True):
     """The scans of which each worker holds rows."""
     health: str = ""
     """The level of the cluster's health."""
+    alarms: list[str] = []
+    """What that says is wrong."""
     malformed: str = ""
     """Why the answer could not be read."""
 

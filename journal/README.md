@@ -49,7 +49,8 @@ describe it as it is.
 - [coordinator](coordinator.md): How the coordinator stays right through pauses and takeovers.
 - [sick-nodes](sick-nodes.md): Stores and leaders that run, but are cut off from those that they work with.
 - [one-judge-of-paths](one-judge-of-paths.md): Judging each path to a store by the races that it loses.
-- [sick-leaders](sick-leaders.md): Moving etcd's lead, and why three members wait for all after a power cut.
+- [sick-leaders](sick-leaders.md): Moving a lead off a bad network or disk, and why three members wait for all after a power cut.
+- [grey-faults](grey-faults.md): What each of some eighty partial faults costs a scan.
 - [cluster-version](cluster-version.md): One handshake, and the number that lets releases mix.
 - [busy-coordinator](busy-coordinator.md): Keeping a coordinator answering, whatever clients do.
 - [read-lease](read-lease.md): Serving a published slice without a ledger write.

@@ -49,7 +49,21 @@ If they lose power then, it is still 6.1 s. Of that, 2.5 s are the wait for thei
 ## Repeats
 
 In the simulator, with all disks at 0.2 s a sync or one of them at twice that, under 2% of the frames are sent twice, and no store is named.
-With stalls of about a second on every store now and then, it was 2.5 to 7%. Those hedges won, and a hedge that wins gets three quarters of its price back.
+With stalls of about a second on every store now and then, it was 2.5 to 7%. Those hedges won, and a hedge that won got three quarters of its price back.
+
+| Change, each on top of the last that was kept | Frames sent twice, over seeds of 30 s |
+|---|---|
+| None | 2.8, 3.4% |
+| No free hedges while most paths have had a strike. Dropped: a log showed that few hedges were free | 1.4 to 2.8% |
+| No refund, and 1% in place of 1.25% | 1.6 to 3.5%. Hedges beyond the budget took its place |
+| Those are a debt, and in debt a transfer must have waited 1.5 s | 1.8 to 3.0% |
+| **A strike's hedges are a debt too** | 1.2% in five seeds of 60 s. A sixth failed the test's limit on waits, which is 3 s |
+
+## After a stall
+
+While the ledger stalls, every frame takes a second or two, and that became the usual time. Frames on a sick store were then due only after several seconds.
+So a transfer is also due once a later one has ended eight times as quickly elsewhere, and its own path has completed nothing like it since.
+Of two paths with strikes, the one that was struck last is the worse, since the fault may have moved.
 
 Whether this shortens the slowest acknowledgements at full size was not measured.
 

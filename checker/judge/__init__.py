@@ -52,6 +52,7 @@ CLUSTER_RULES: Sequence[Callable[[History], Iterator[str]]] = (
     timing.quick_takeover,
     timing.readable_with_one_down,
     timing.outages_show,
+    timing.sick_machine_named,
     timing.back_after_second_restart,
     timing.spare_node_can_go,
     timing.nodes_stay_up,

@@ -25,7 +25,7 @@ _LASTING = (
     "shared_machine",
     "moved_store",
 )
-_CUTS = ("partition", "one_way", "pair", "unheard")
+_CUTS = ("partition", "one_way", "pair", "unheard", "trickle", "lossy", "mtu")
 _CUT_ONE_LINK = ("pair", "cut_then_kill")
 """With a coordinator and a store at each end, both stores are unheard, but the leader loses only one."""
 _LEAVE_A_STORE_RUNNING = ("clock", "full_shared", *_CUTS)

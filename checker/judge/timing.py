@@ -10,6 +10,8 @@ READABLE_S = 5.0
 SECOND_RESTART_S = 10.0
 NOTICED_S = 4.0
 """The leader asks the other roles every second, and waits 2 s for an answer."""
+SICK_KINDS = ("trickle", "lossy", "mtu", "sick_rack")
+READABLE_IF_SICK_S, NAMED_S = 3.0, 10.0
 RECOVERY_S = 5.0
 """After a fault heals, its machine still counts as down for this long."""
 
@@ -43,7 +45,8 @@ def quick_takeover(history: History) -> Iterator[str]:
 
 def readable_with_one_down(history: History) -> Iterator[str]:
     for fault, until_s in lone_outages(history):
-        if (fetch_s := longest_fetch_s(history, fault.start_s, until_s)) > READABLE_S:
+        limit_s = READABLE_IF_SICK_S if fault.kind in SICK_KINDS else READABLE_S
+        if (fetch_s := longest_fetch_s(history, fault.start_s, until_s)) > limit_s:
             yield f"a published slice took {fetch_s:.2f} s during {fault}"
 
 
@@ -51,9 +54,18 @@ def outages_show(history: History) -> Iterator[str]:
     """The health leaves draining nodes out."""
     for fault, until_s in lone_outages(history):
         for call in history.all(Call):
-            is_due = fault.start_s + NOTICED_S < call.start_s and call.end_s < until_s
+            is_due = fault.start_s + NOTICED_S < call.start_s and call.end_s < until_s and fault.kind not in SICK_KINDS
             if is_due and call.health == "ok" and not all(map(call.draining.get, fault.nodes)):
                 yield f"the health was ok at {call.start_s:.2f} during {fault}"
+
+
+def sick_machine_named(history: History) -> Iterator[str]:
+    for fault, until_s in lone_outages(history):
+        calls = [call for call in history.all(Call) if call.health and fault.start_s < call.start_s < until_s]
+        said = [alarm for call in calls if call.start_s < fault.start_s + NAMED_S for alarm in call.alarms]
+        is_due = fault.kind in SICK_KINDS and until_s > fault.start_s + NAMED_S
+        if is_due and not any(node in alarm for node in fault.nodes for alarm in said):
+            yield f"the health named none of its nodes within {NAMED_S:g} s of {fault}"
 
 
 def back_after_second_restart(history: History) -> Iterator[str]:

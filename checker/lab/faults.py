@@ -6,6 +6,7 @@ import random
 import shutil
 import signal
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from itertools import permutations
 
 from checker.history import Fault, Repair
 from checker.lab.cluster import Cluster, Process
@@ -18,6 +19,7 @@ from checker.lab.task_errors import STEPS
 from checker.workload.client import Client
 
 WARM_UP_S = 2.0
+STARVED_S = 0.05
 LAST_ROOM_BYTES = 100_000
 """What is left above the stores' reserve, which is a sixteenth of a `Volume`. They soon use it up."""
 CLOCK_JUMPS_S = [-10 * 365 * 86400, -86400, -20, 20, 3600, 10 * 365 * 86400]
@@ -82,6 +84,8 @@ class Saboteur:
         targets = await self._targets(step, rng)
         if step.kind in CUTS:
             await self._partition(step, targets[0].node.machine, rng)
+        elif step.kind == "sick_rack":
+            await self._sicken_rack(step, targets[0].node.rack)
         elif step.kind == "cut_then_kill":
             one, other, dead = ledgers = rng.sample(self._cluster.role("ledger"), 3)
             ends = one.node.machine, other.node.machine
@@ -153,6 +157,18 @@ class Saboteur:
         with self.recorded(step.kind, cut_off, " ".join(f"{a}>{b}" for a, b in links), step.lone, links):
             async with self.cut(step.seed, links, step.kind):
                 await asyncio.sleep(step.for_s)
+
+    async def _sicken_rack(self, step: Step, rack: str | None) -> None:
+        """It loses packets to and from the other racks, and its nodes run for only half of the time."""
+        sick = [process for process in self._cluster.processes if process.node.rack == rack]
+        machines = {process.node.machine for process in sick}
+        links = [(a, b) for a, b in permutations(self._cluster.machines, 2) if (a in machines) != (b in machines)]
+        with self.recorded(step.kind, sick, "", step.lone, links):
+            async with self.cut(step.seed, links, "lossy"):
+                for number in (signal.SIGSTOP, signal.SIGCONT) * round(step.for_s / STARVED_S / 2):
+                    for process in sick:
+                        process.signal(number)
+                    await asyncio.sleep(STARVED_S)
 
     @contextlib.asynccontextmanager
     async def cut(self, seed: int, links: list[tuple[str, str]], kind: str = "") -> AsyncIterator[None]:

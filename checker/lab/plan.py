@@ -47,6 +47,9 @@ AT_A_FACILITY: dict[str, tuple[Role, ...]] = {
 """They need a larger cluster or more time, so they have runs of their own, in which they come one after the other."""
 BAD_PORTS = dict.fromkeys(("trickle", "lossy", "mtu"), EVERY_ROLE)
 """Some of a machine's packets still pass. A run has these only if it names them, so that seeds keep their plans."""
+SICK = ("sick_machine", "sick_rack")
+"""Each is a run of its own. The bad ports come one at a time, where the leader is, and the time limits apply."""
+SICK_FOR_S, SICK_EVERY_S = 13.0, 25.0
 CUTS = ("partition", "one_way", "pair", *BAD_PORTS)
 OUTAGES = ("kill", "pause", "partition", "one_way")
 DESTRUCTIVE = ("empty", "old", "flip")
@@ -96,8 +99,20 @@ class Plan:
 def draw_plan(seed: int, kinds: list[str], etcd: bool | None = None) -> Plan:
     if AT_A_FACILITY.keys() >= {*kinds} > set():
         return _draw_at_a_facility(seed, kinds, etcd)
+    if len(kinds) == 1 and kinds[0] in SICK:
+        return _draw_sick(seed, in_racks=kinds == ["sick_rack"])
     plan = _draw_to_the_sequel(seed, [kind for kind in kinds if kind not in IN_PARTS], etcd)
     return replace(plan, in_parts=_draw_in_parts(seed, kinds, plan.layout))
+
+
+def _draw_sick(seed: int, in_racks: bool) -> Plan:
+    rng = random.Random(f"sick {seed}")
+    kinds = ["sick_rack"] * 2 if in_racks else rng.sample(list(BAD_PORTS), len(BAD_PORTS))
+    steps = [
+        Step(kind, "coordinator", turn * SICK_EVERY_S, SICK_FOR_S, rng.getrandbits(32), whole_machine=True, lone=True)
+        for turn, kind in enumerate(kinds)
+    ]
+    return Plan(Layout(shared=not in_racks, in_racks=in_racks, gups=0.02), steps, rollback=False)
 
 
 def _draw_at_a_facility(seed: int, kinds: list[str], etcd: bool | None) -> Plan:

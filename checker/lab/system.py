@@ -5,7 +5,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from checker.lab.plan import CUTS
+from checker.lab.plan import CUTS, SICK
 
 BLKIO = Path("/sys/fs/cgroup/blkio")
 PRIVATE = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
@@ -36,5 +36,5 @@ def why_impossible(kind: str) -> str | None:
         return f"a slow disk needs root and the cgroup v1 controller at {BLKIO}"
     if kind == "bad_sector" and not os.access("/dev/fuse", os.W_OK):
         return "bad sectors need root and /dev/fuse"
-    privileged = (*CUTS, "cut_then_kill", "slow", "full", "full_shared", "power", "unheard", "bad_sector")
+    privileged = (*CUTS, *SICK, "cut_then_kill", "slow", "full", "full_shared", "power", "unheard", "bad_sector")
     return why_unprivileged() if kind.removesuffix("_in_parts") in privileged else None

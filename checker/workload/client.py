@@ -305,6 +305,7 @@ def _nodes(cluster: ClusterStatus) -> dict[str, Any]:
     return {
         "draining": draining | {worker.name: worker.draining for worker in cluster.workers},
         "health": cluster.health.level,
+        "alarms": [alarm.detail for alarm in cluster.health.alarms if alarm.code != "taking_over"],
         "leases": {worker.name: sorted({lease.scan for lease in worker.leases}) for worker in cluster.workers},
     }
 

@@ -24,6 +24,7 @@ RUNS = [
     (1, "foreign,can_lose,ready", True),
     (0, "bad_sector", False),
     (3, "flip_lines,ready", False),
+    (1, "trickle,lossy,mtu", True),
 ]
 UNCACHED = [run for run in RUNS if run[1] in ("empty,old,flip", "partition,one_way,power", "unmount,last_copy")]
 """These hurt the stores, or the paths to them. Re-runs would hardly notice, with the frames that workers keep."""

@@ -163,6 +163,8 @@ BAD = [
     ("readable_with_one_down", good(a=fault("pause", 40, 50), b=Fetch(start_s=41, end_s=46.5))),
     ("back_after_second_restart", good(a=fault("second_restart", 40, 58, lone=False))),
     ("outages_show", good(a=fault("kill", 28, 33), b=call(32.5, "cluster", health="ok"))),
+    ("sick_machine_named", good(a=fault("lossy", 40, 52), b=call(45, "cluster", health="warning", alarms=["?"]))),
+    ("readable_with_one_down", good(a=fault("mtu", 40, 48), b=Fetch(start_s=41, end_s=44.5))),
     ("no_false_alarm", good(a=MISSING)),
     ("no_false_alarm", good(a=MISSING, b=hurt("kill", 32, 34, "store-0", "store-2"))),
     ("no_false_alarm", good(a=MISSING, b=hurt("clock", 32, 34, "store-0", "store-1"))),

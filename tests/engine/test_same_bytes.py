@@ -1,6 +1,7 @@
 import os
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -166,3 +167,19 @@ def test_the_reference_reads_small_bands_and_yields_the_same_slices_in_order(row
     with Threads(2) as threads:
         found = b"".join(image.tobytes() for image in reconstruct(scan, read_band, threads, rows))
     assert found == slices_of(scan, frames)[list(range(11) if rows is None else rows)].tobytes()
+
+
+def test_with_spare_memory_many_threads_sum_batches_side_by_side_and_yield_them_in_order(monkeypatch):
+    scan, frames = noisy_scan(rows=23)
+    monkeypatch.setattr(reference, "SUM_BYTES", 4 * scan.slice_bytes)
+    third_has_begun, flaws = threading.Event(), []
+
+    def read_band(kind, indices, band):
+        if band.start == 8:
+            third_has_begun.set()
+        assert band.start or third_has_begun.wait(60)
+        return frames[kind][indices][:, band]
+
+    with Threads(13) as threads:
+        found = b"".join(image.tobytes() for image in reconstruct(scan, read_band, threads, None, flaws.append, 1e10))
+    assert found == slices_of(scan, frames).tobytes() and len(flaws) == 23

@@ -1,8 +1,11 @@
 """A whole scan on one machine, in bounded memory."""
 
+import contextlib
 import functools
+import itertools
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import numpy as np
 from msgspec import UNSET
@@ -23,8 +26,10 @@ from slicefarm.model.sectors import in_sectors
 
 SUM_BYTES = 1 << 29
 READ_BYTES = 1 << 26
+_THREADS_A_TEAM = 4
 
 OnFlaws = Callable[[Flaws], object]
+_Made = tuple[np.ndarray, Flaws]
 
 
 def reconstruct(
@@ -33,10 +38,12 @@ def reconstruct(
     threads: Threads,
     rows: range | None = None,
     on_flaws: OnFlaws | None = None,
+    spare_bytes: float = 0,
 ) -> Iterator[np.ndarray]:
     """Yields the slices numbered `rows` in order. `read_band` is asked for ranges of frames.
 
     `on_flaws` is told of each row's flaws before its slice is yielded.
+    With `spare_bytes` of memory, many threads work on several batches of rows, and so call `read_band` side by side.
     """
     rows = range(settings.slices) if rows is None else rows
     if rows.step != 1 or not 0 <= rows.start <= rows.stop <= settings.slices:
@@ -44,7 +51,7 @@ def reconstruct(
     check_geometry(settings)
     _ = settings.known_center
     settings = _tried_here(settings, threads)
-    yield from _slices(settings, read_band, threads, rows, None, on_flaws)
+    yield from _slices(settings, read_band, threads, rows, None, on_flaws, (), spare_bytes)
 
 
 def reconstruct_sweep(
@@ -78,32 +85,55 @@ def _slices(
     sweep: Sweep | None,
     told: OnFlaws | None,
     found: Sequence[float] = (),
+    spare_bytes: float = 0,
 ) -> Iterator[np.ndarray]:
     """Each batch reads its margins anew, which is worth up to four times the memory."""
     settings = replace(settings, measured_angles=UNSET) if settings.measured_angles else settings  # No others come.
     usual = max(4, SUM_BYTES // sum_bytes(settings, 1) // settings.bin**2 // 4 * 4)
     height = max(usual, min(4 * usual, 4 * settings.margin_rows))
 
-    def summed(batch: range, exact: Sequence[int] = ()) -> Sums:
-        return _fed(Sums(settings, batch, threads, sweep, found, exact), settings, read)
+    def made(batch: range, team: Threads) -> Iterator[_Made]:
+        def summed(exact: Sequence[int] = ()) -> Sums:
+            return _fed(Sums(settings, batch, team, sweep, found, exact), settings, read)
 
-    for batch in _pieces(slices, (in_sectors(settings) and height // BUNDLE * BUNDLE) or height):
-        sums = [summed(batch)] * len(batch)
+        sums = [summed()] * len(batch)
         if exact := [index for index in range(len(batch)) if sums[index].needs_exact_pass(index)]:
-            both = sums[0], summed(batch, exact)
+            both = sums[0], summed(exact)
             sums = [both[index in exact] for index in range(len(batch))]
             del both
-        with ThreadPoolExecutor(threads.count) as closers:
-            for some in _pieces(range(len(batch)), threads.count):
+        with ThreadPoolExecutor(team.count) as closers:
+            for some in _pieces(range(len(batch)), team.count):
                 for index, closing in [(index, closers.submit(sums[index].close, index)) for index in some]:
                     if not (closed := closing.result()):
-                        sums[index] = summed(batch, [index])
+                        sums[index] = summed([index])
                         closed = sums[index].close(index)
                     assert closed
-                    if told:
-                        told(sums[index].flaws(index))
-                    yield closed.final.image
-        del sums  # Before the next are allocated.
+                    yield closed.final.image, sums[index].flaws(index)
+
+    batches = list(_pieces(slices, (in_sectors(settings) and height // BUNDLE * BUNDLE) or height))
+    batch_bytes = height * (sum_bytes(settings, 1) * settings.bin**2 + settings.slice_bytes) + 2 * READ_BYTES
+    teams = int(min(threads.count // _THREADS_A_TEAM, len(batches), spare_bytes // batch_bytes))
+    in_turn = (each for batch in batches for each in made(batch, threads))
+    for image, flaws in _side_by_side(made, batches, threads, teams) if teams > 1 and not settings.steps else in_turn:
+        if told:
+            told(flaws)
+        yield image
+
+
+def _side_by_side(
+    made: Callable[[range, Threads], Iterator[_Made]], batches: list[range], threads: Threads, count: int
+) -> Iterator[_Made]:
+    """A third of a batch's work takes only one core. So many cores go further in several teams."""
+    with contextlib.ExitStack() as stack:
+        sizes = ((threads.count + turn) // count for turn in range(count))
+        teams = [stack.enter_context(Threads(size, threads.instruction_set)) for size in sizes]
+        pool = stack.enter_context(ThreadPoolExecutor(count))
+        coming = (pool.submit(list, made(batch, team)) for batch, team in zip(batches, itertools.cycle(teams)))
+        running = deque[Future[list[_Made]]](itertools.islice(coming, count))
+        while running:
+            done = running.popleft().result()
+            running.extend(itertools.islice(coming, 1))
+            yield from done
 
 
 def _fed(sums: Sums, settings: ScanSettings, read_band: ReadBand) -> Sums:

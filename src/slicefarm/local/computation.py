@@ -45,6 +45,7 @@ from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import with_found_center
 from slicefarm.model.steps import engine_with
 from slicefarm.net.cpus import usable_cores
+from slicefarm.net.memory_limit import free_bytes
 from slicefarm.sources.files import FileScan
 from slicefarm.sources.files.choices import choices_of
 from slicefarm.sources.files.comparison import Guard
@@ -111,7 +112,7 @@ class Computation:
                 refuse_wrong_angles(report_of(checks, scan.settings, rows))
             self.scan.settings, search = self.with_center(source if len(band) == scan.settings.rows else None)
             settings = self.scan.volume(0).settings
-            slices = engine.reconstruct(settings, source.read_band, self.threads, rows, flaws.append)
+            slices = engine.reconstruct(settings, source.read_band, self.threads, rows, flaws.append, free_bytes() / 4)
             of_later = dict[int, list[str]]()
             later = (image for number in range(1, count) for image in self._volume(number, rows, band, of_later))
             take(itertools.chain(slices, later), shape_of(self.scan.settings, len(rows)))

@@ -104,7 +104,7 @@ class _Observer:
     def __init__(self, client: AsyncClient, cluster: Path, workload: Workload, watching: Watching) -> None:
         self._client, self._nodes, self._workload, self._watching = client, LocalNodes(cluster), workload, watching
         self._cluster = cluster
-        self._rows = min(scan.settings.rows for scan in workload.series)
+        self._rows = min(scan.settings.slices for scan in workload.series)
         self._look_row = self._rows // 7 if watching.look_row is None else watching.look_row
         if self._look_row not in range(self._rows):
             raise invalid(f"--look-row must be from 0 to {self._rows - 1}.")
@@ -149,7 +149,7 @@ class _Observer:
         await client.open(scan.name, scan.declared)
         self._newest = scan.name
         events: list[Awaitable[object]] = [client.wait(scan.name), client.slice(scan.name, self._look_row, np.inf)]
-        rows = range(0, settings.rows, watching.read_every)
+        rows = range(0, settings.slices, watching.read_every)
         if watching.read_volume or watching.delete:
             events.append(
                 client.volume(scan.name, rows) if watching.read_volume else read_slices(client, scan.name, rows)
@@ -184,7 +184,7 @@ def _work(workload: Workload, observed: list[ScanObserved]) -> Work:
     last_dues_s = [scan.last_due_s - workload.computable_s for scan in workload.series]
     return Work(
         updates=(1 + workload.rerun)
-        * sum(scan.settings.updates(scan.settings.rows, scan.settings.angles) for scan in workload.series),
+        * sum(scan.settings.updates(scan.settings.slices, scan.settings.angles) for scan in workload.series),
         arrival_s=max(last_dues_s),
         actual_s=max(due_s + scan.tail_s for due_s, scan in zip(last_dues_s, observed, strict=True)),
     )

@@ -59,7 +59,7 @@ def verify(
 ) -> Verdict:
     reference, checked, wrong = functools.cache(_reference_digests), 0, list[str]()
     for served in uvloop.run(_collect(cluster, workload, share, digests_only, timeout_s)):
-        rows = _part(range(served.scan.settings.rows), share)
+        rows = _part(range(served.scan.settings.slices), share)
         right = reference(served.scan.settings, served.center, rows, cores, served.scan.seed, served.was_found)
         expected = zip(rows, right, strict=True)
         wrong += [f"{served.name}/slices/{row}" for row, digest in expected if served.digests.get(row) != digest]
@@ -88,7 +88,7 @@ async def _collect(
         return {publication.row: publication.digest for publication in feed}
 
     async def served(client: AsyncClient, scan: Scan, name: str, center: float | None) -> _Served:
-        digests = await digests_of(client, name, range(scan.settings.rows))
+        digests = await digests_of(client, name, range(scan.settings.slices))
         was_found = center is None and scan.declared.center is None
         if center is None:
             center = (await client.recipe(name)).settings.known_center

@@ -77,7 +77,7 @@ class Workload:
     darks: int = flag(10, "darks")
     fps: float = flag(100.0, "frames a second")
     tolerance: float | None = flag(None, "of the rounding of slices; 0 is none (default: by the noise)", float)
-    correct: str = flag("", "any of shifts, lens, hardening and sorting, with commas between. The frames need none")
+    correct: str = flag("", "any of shifts, lens, hardening, sorting and helix, with commas between")
     paganin: float = flag(0.0, "delta/beta for phase retrieval at 20 keV, 160 mm and 2 um; 55 has margins of 17 rows")
     ordinary: bool = flag(False, "remove rings, send half of the flats last as closing flats, and give no centre")
     off_middle: float | None = flag(None, "columns from the detector's middle to the axis (default: 0.8%%)", float)
@@ -131,6 +131,7 @@ class Workload:
             "shifts": {"shifts_px": [(math.sin(number) / 2, math.cos(number) / 2) for number in range(angles)]},
             "lens": {"distortion": Lens(columns / 2, rows / 2, (1, 0, 0.002 / columns**2))},
             "hardening": {"beam_hardening": (1, 0.1)},
+            "helix": {"helical_rows_per_turn": -rows},
             "sorting": {"ring_method": "sorting"},
         }
         for name in filter(None, self.correct.split(",")):

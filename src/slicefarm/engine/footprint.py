@@ -10,6 +10,7 @@ from slicefarm.engine.running_sum import sum_bytes
 from slicefarm.engine.sectors.bounds import PAIRS
 from slicefarm.engine.sectors.bundle import INNER_SAMPLES, core_samples
 from slicefarm.engine.sectors.wobble import group_size
+from slicefarm.engine.steps.closing_flats import SAMPLED
 from slicefarm.engine.steps.detector import ROWS_AT_ONCE
 from slicefarm.engine.verdicts import READING
 from slicefarm.model.recipe import Origin
@@ -69,7 +70,9 @@ class Footprint(NamedTuple):
         held_bytes += 2 * PAIRS * exposure_bytes * (in_sectors(settings) and is_corrected_late(settings))
         if settings.paganin and late_flats(settings):
             held_bytes += settings.angles // group_size(settings) * max(exposure_bytes, 2 * columns)
-        held_bytes += settings.angles * (4 * columns * settings.holds_sinograms + READING.itemsize) * is_corrected
+        whole_lines = settings.angles * (settings.holds_sinograms or settings.steadies_stripes / 2)
+        whole_lines += SAMPLED * bool(late_flats(settings))
+        held_bytes += int(4 * columns * whole_lines + settings.angles * READING.itemsize) * is_corrected
         judging_bytes = references * (exposure_bytes + _JUDGING_BYTES * min(columns, MOST_PARTS * PART_COLUMNS))
         scratch_bytes = max(judging_bytes, _STRIPES_BYTES * columns * bool(parts))
         held_angles = 2 * min(OPENING, settings.angles) + bool(settings.measured_angles) * settings.angles // 8

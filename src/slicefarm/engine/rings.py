@@ -125,6 +125,11 @@ class Stripes:
         moving = np.concatenate(threads.map(lambda rows: moves(means[rows], stripes[rows]), pieces), axis=1)
         return _Survey(moving, middle(means.swapaxes(1, 2)).swapaxes(1, 2))
 
+    def without_center(self, threads: Threads) -> np.ndarray:
+        """Their logarithms, (row, column), with those of any true rings."""
+        (found, trust), ((_, far), _) = self.survey(threads)
+        return np.asarray(np.where(far, 0, found * trust), np.float32)
+
     def factors(self, centers: np.ndarray, threads: Threads) -> np.ndarray:
         """What to multiply the transmission by, as (part, sum, column), for centres that are (centre, row).
 

@@ -84,6 +84,7 @@ class Summing(abc.ABC):
         self._steady = NONE
         """What turns transmissions by the opening flats into those of the scan's middle."""
         self._hindsight: Hindsight | None = None
+        self._is_behind_the_seam = False
         self._judging: FlatField | None = None
         """The field by which lines are judged, if it is not the one that they are summed with."""
         self._watched: Stripes | None = None
@@ -178,9 +179,22 @@ class Summing(abc.ABC):
         Projections are judged by these `readings`, (projection, row), and not by their own.
         """
         with self._changing:
+            self._is_behind_the_seam = True
             if readings.size:
                 self._measured = np.concatenate([self._measured, readings]) if self._measured.size else readings
             self._take(kind, lines, count)
+
+    def add_change(self, steady: np.ndarray, changing: np.ndarray) -> None:
+        """For engine/steps, in place of closing flats: factors as in `LateLines`. A row with NaN needs another pass."""
+        with self._changing:
+            self._hopeless |= np.resize(np.isnan(steady + changing).any(axis=1), self._count)
+            shares = ((self._used["projections"] + 0.5) / self._raw.angles - 0.5).astype(np.float32)
+            self._steady, changing = np.nan_to_num([steady, changing], nan=1)
+            self._band_change, self._given["flats"] = BeamChange.of(changing, shares), self._raw.flats
+            if self._watched:
+                self._watched.correct(self._steady, self._band_change)
+            assert self._field and self._is_whole
+            self._all_added(self._field)
 
     def _take(self, kind: FrameKind, frames: np.ndarray, count: int) -> None:
         if kind == "projections":
@@ -221,7 +235,7 @@ class Summing(abc.ABC):
         continued = int(self._continued[row])
         saturated = self._saturated[own]
         for kind, clipped in self._clipped.items():
-            saturated = clipped[:, own].max(initial=int(saturated), where=verdicts[kind] == GOOD)
+            saturated = clipped[: len(verdicts[kind]), own].max(initial=int(saturated), where=verdicts[kind] == GOOD)
         return Flaws(int(bad_pixels), self._screen.mended(row), int(saturated), tuple(left_out), continued)
 
     def _check_row(self, row: int) -> None:
@@ -266,7 +280,8 @@ class Summing(abc.ABC):
             if sectors.has_linear_flats(self._raw):
                 self._judging, field = field, self._deciding
         self._zingers = Zingers(self._deciding) if self._settings.remove_zingers else None
-        self._hindsight = Hindsight(field, self._own, self._settings, self._count) if defers else None
+        looks_back = defers and not self._is_behind_the_seam
+        self._hindsight = Hindsight(field, self._own, self._settings, self._count) if looks_back else None
         if self._filter.decay:
             self._retrieval = Retrieval(self._filter, field, self._own, self._threads)
             field = self._retrieval.field
@@ -352,7 +367,7 @@ class Summing(abc.ABC):
             self._stripes = None
             if self._retrieval and not isinstance(self._raw, AsIn10):  # With margins it is too much for the tail.
                 stripes.survey(self._threads)
-            if self._hindsight or self._judging:
+            if self._hindsight or self._judging or (self._is_behind_the_seam and self._late_flats):
                 self._watched = stripes
             else:
                 if self._band_change and not change:

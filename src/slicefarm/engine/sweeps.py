@@ -1,6 +1,7 @@
 """The sums of some of a result's slices, which are consecutive ones or those of a sweep."""
 
 import functools
+import threading
 from collections.abc import Collection, Sequence
 
 import numpy as np
@@ -11,7 +12,7 @@ from slicefarm.engine.chosen import ReadBand
 from slicefarm.engine.rounding import Rounded
 from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.sectors.sector_sum import Closed, SectorSum
-from slicefarm.engine.steps.corrector import Corrector, behind_the_seam, calibration_for, storeys_of
+from slicefarm.engine.steps.corrector import Corrector, behind_the_seam, calibration_for, runs_of_rows
 from slicefarm.engine.steps.stages import within
 from slicefarm.engine.summing import equal_runs
 from slicefarm.engine.sums_memory import KeptSector
@@ -95,13 +96,17 @@ class Sums:
         """The rows that `add` takes. A sweep's are those that its widest value needs, whichever values are here."""
         self._places: dict[int, tuple[RunningSum | SectorSum, int]] = {}
         self._correctors: dict[RunningSum | SectorSum, Corrector] = {}
+        self._catching_up = threading.Lock()
 
         def begin(some: range, one: ScanSettings, rows: range, centers: Sequence[float] = ()) -> None:
             kind = SectorSum if not exact and in_sectors(one) else RunningSum
             parts = list[RunningSum | SectorSum]()
             if one.corrections:
-                center, calibration = settings.center if centers else one.center, calibration_for(one, rows)
-                for run, storey in storeys_of(one, rows):
+                center, calibration = (
+                    settings.center if centers else one.center,
+                    calibration_for(one, rows, bool(exact)),
+                )
+                for run, storey in runs_of_rows(one, rows, threads.count):
                     parts.append(part := kind(behind_the_seam(storey), len(run), threads, run.start, centers))
                     self._correctors[part] = Corrector(storey, run, threads, part, center, calibration)
             else:
@@ -212,8 +217,12 @@ class Sums:
         part, row = self._places.get(index, (None, 0))
         if alone and isinstance(part, SectorSum):
             part.hurry(row)
-        if part in self._correctors and (finals := self._correctors[part].finals):
-            return Closed(finals[row], [])
+        if corrector := part and self._correctors.get(part):
+            if corrector.has_put_off:
+                with self._catching_up:  # Each takes all cores.
+                    corrector.catch_up()
+            if corrector.finals:
+                return Closed(corrector.finals[row], [])
         if isinstance(part, RunningSum):
             return None if row in part.hopeless_rows() else Closed(part.final(row), [])
         return part.close(row) if part else None

@@ -170,9 +170,21 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
         return [name for name in CORRECTIONS if getattr(self, name)]
 
     @property
+    def is_wide(self) -> bool:
+        """Other scans are quick anyway."""
+        return False
+
+    @property
     def removes_rings_first(self) -> bool:
         """In front of the other corrections, and not in the sum behind them."""
-        return bool(self.ring_method or (self.remove_rings and (self.shifts_px or (self.paganin and self.corrections))))
+        can_wait = self.is_wide and (self.ring_strength or 1) <= 1
+        is_needed = (self.shifts_px and not can_wait) or (self.paganin and self.corrections)
+        return bool(self.ring_method or (self.remove_rings and is_needed))
+
+    @property
+    def steadies_stripes(self) -> bool:
+        """For the sum to remove them. It begins halfway through the scan."""
+        return bool(self.remove_rings and self.shifts_px) and not self.removes_rings_first
 
     @property
     def holds_sinograms(self) -> bool:

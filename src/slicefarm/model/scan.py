@@ -45,6 +45,8 @@ MAX_DEADLINE_S = 86_400
 MAX_NOTES = 50
 MAX_NOTE_LENGTH = 1000
 FULL_TURN_FROM_DEG = 270
+LEAST_COLUMNS = 512
+"""Narrower slices are quick anyway, and keep the bytes of earlier releases."""
 
 FRAME_PACKING = 0.7
 """About what is left of a noisy frame once it is packed."""
@@ -369,6 +371,10 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     @functools.cached_property
     def geometry(self) -> Geometry:
         return Geometry.of(self, self.rows, self.columns, self.angles_deg)
+
+    @property
+    def is_wide(self) -> bool:
+        return self.columns // self.bin >= LEAST_COLUMNS
 
     @property
     def helix(self) -> Helix | None:

@@ -9,11 +9,10 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from slicefarm.model.engines import AsIn08, AsIn10
+from slicefarm.model.scan import LEAST_COLUMNS as LEAST_COLUMNS
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.wedges import arc_deg
 
-LEAST_COLUMNS = 512
-"""Narrower slices are quick anyway, and keep the bytes of earlier releases."""
 LEAST_ANGLES, LEAST_TOLERANCE = 128, 5e-5
 """A finer tolerance is lost in single precision."""
 LEAST_FLATS = 2
@@ -165,8 +164,10 @@ def as_summed(settings: ScanSettings) -> ScanSettings:
 
 
 def late_flats(settings: ScanSettings) -> int:
-    """So many of the last flats are needed only to close a slice. Corrections, which are not linear, need all."""
-    has_both = not settings.corrections and 0 < (settings.chosen.closing_flats or 0) < settings.chosen.flats
+    """So many of the last flats are needed only to close a slice. Steps and held sinograms need all first."""
+    if settings.corrections and (settings.steps or settings.holds_sinograms or not has_linear_flats(settings)):
+        return 0
+    has_both = 0 < (settings.chosen.closing_flats or 0) < settings.chosen.flats
     return (settings.closing_flats or 0) if has_both and (has_linear_flats(settings) or in_sectors(settings)) else 0
 
 

@@ -98,7 +98,9 @@ class SyntheticScan:
         if kind == "flats":
             return self._beam[rows].copy()
         angle_deg = self.settings.angle_deg(index)
-        photons = transmission(line_integrals(self._parts, angle_deg, self._heights[rows], self._offsets))
+        rise = (self.settings.helical_rows_per_turn or 0) * (angle_deg - self.settings.angle_deg(0)) / 360
+        heights = self._heights[rows] - np.float32(2 * rise / self.settings.rows)
+        photons = transmission(line_integrals(self._parts, angle_deg, heights, self._offsets))
         photons *= self._beam[rows]
         return photons
 

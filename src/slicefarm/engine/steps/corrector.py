@@ -6,6 +6,7 @@ go on with the last one. Bad projections are judged by what the detector measure
 
 import itertools
 import math
+from collections import deque
 from collections.abc import Iterator, Sequence
 from functools import partial
 from typing import Any
@@ -16,9 +17,11 @@ from msgspec.structs import replace
 
 from slicefarm.engine.rounding import Rounded, rounded
 from slicefarm.engine.running_sum import RunningSum
+from slicefarm.engine.steps.closing_flats import ClosingFlats
 from slicefarm.engine.steps.detector import Calibration, Detector, resampler_of, transmissions
 from slicefarm.engine.steps.moving import Mover
-from slicefarm.engine.steps.stages import OnProjections, Stage, called_once, remove_rings, rows_read, stages_for, within
+from slicefarm.engine.steps.stages import OnProjections, Stage, called_once, rows_read, stages_for, within
+from slicefarm.engine.steps.stripes import steadied_after
 from slicefarm.engine.summing import Summing
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import READING
@@ -27,11 +30,12 @@ from slicefarm.model.noise import follows_noise
 from slicefarm.model.processing import CORRECTIONS
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
-from slicefarm.model.sectors import as_summed
+from slicefarm.model.sectors import as_summed, late_flats
 from slicefarm.model.steps import at_stage, failed
 
 _CACHED_PIXELS, _STRETCH_PIXELS = 1 << 18, 1 << 22
 """A core takes the first through all stages at once. Held projections go to the sum in stretches of the second."""
+_FEW_ROWS = 4
 
 
 def behind_the_seam(settings: ScanSettings) -> ScanSettings:
@@ -44,10 +48,10 @@ def behind_the_seam(settings: ScanSettings) -> ScanSettings:
         settings,
         dtype="float32",
         darks=0,
-        flats=_made_up_flats(settings),
+        flats=_made_up_flats(settings) + (is_late := bool(late_flats(settings))),
         flat_value=None,
         saturation_value=None,
-        closing_flats=None,
+        closing_flats=int(is_late) or None,
         skip_darks=(),
         skip_flats=(),
         tolerance=0 if at_stage(settings.own_steps, "slice") else tolerance,
@@ -56,13 +60,23 @@ def behind_the_seam(settings: ScanSettings) -> ScanSettings:
 
 
 def _made_up_flats(settings: ScanSettings) -> int:
-    return min(2, max(1, len(settings.used("flats"))))
+    chosen = settings.chosen
+    return min(2, max(1, chosen.flats - (chosen.closing_flats or 0) * bool(late_flats(settings))))
 
 
-def storeys_of(settings: ScanSettings, rows: range) -> Iterator[tuple[range, ScanSettings]]:
+def _is_put_off(settings: ScanSettings) -> bool:
+    """Held sinograms are worked on a few rows at a time, as their slices are asked for.
+
+    The first ones can then cross the link meanwhile. But each few would repeat any margins.
+    """
+    return settings.holds_sinograms and not (settings.steps or settings.margin_rows)
+
+
+def runs_of_rows(settings: ScanSettings, rows: range, cores: int) -> Iterator[tuple[range, ScanSettings]]:
     """Runs of these rows that are summed together, each with the settings that pick its projections."""
     if not (helix := settings.helix):
-        yield rows, settings
+        step = _FEW_ROWS * math.ceil(cores / _FEW_ROWS) if _is_put_off(settings) else len(rows)
+        yield from ((rows[start : start + step], settings) for start in range(0, len(rows), step))
         return
     width = as_summed(settings).unbinned_slice_columns
     for some, window in helix.storeys(rows):
@@ -74,16 +88,14 @@ def storeys_of(settings: ScanSettings, rows: range) -> Iterator[tuple[range, Sca
         yield some, replace(settings, **changes)
 
 
-def calibration_for(settings: ScanSettings, rows: range) -> Calibration:
-    band = settings.with_margins(rows)
-    lines = (
-        range(band.start // settings.bin, band.stop // settings.bin) if settings.helix else rows_read(settings, rows)
-    )
-    return Calibration(settings, lines, band)
+def calibration_for(settings: ScanSettings, rows: range, is_exact: bool) -> Calibration:
+    band, size = settings.with_margins(rows), settings.bin
+    lines = range(band.start // size, band.stop // size) if settings.helix else rows_read(settings, rows)
+    return Calibration(settings, lines, band, late_flats(settings), is_exact)
 
 
 class Corrector:
-    """Feed it as a sum of `rows`, with all flats first. `summing` has those rows, and settings `behind_the_seam`.
+    """Feed it as a sum of `rows`. `summing` has those rows, and settings `behind_the_seam`.
 
     In a helix, the rows are of one storey, and the settings pick its projections. Only `add` calls a beamline's steps.
     """
@@ -102,18 +114,24 @@ class Corrector:
             if step.found.fault:
                 raise failed(step, step.found.fault)
         self._settings, self._rows, self._threads, self._sum, self._center = settings, rows, threads, summing, center
-        self._calibration, lines = calibration, rows_read(settings, rows)
-        self._band = (
-            range(settings.bin * lines.start, settings.bin * lines.stop) if settings.helix else calibration.band
-        )
+        self._calibration, lines, size = calibration, rows_read(settings, rows), settings.bin
+        self._band = range(size * lines.start, size * lines.stop) if settings.helix else settings.with_margins(rows)
         self._resampler, self._used = resampler_of(settings, lines, self._band), np.array(settings.used("projections"))
         mover = Mover(settings, rows, lines)
         self._homes, self._places = mover.homes(self._used), mover.places(self._used)
         """(projection, row): the line that speaks for each row. (projection, line): its binned row on the detector."""
+        self._usual_homes = self._homes[len(self._homes) // 2]
         self._given, self._seen = dict.fromkeys(FRAME_KINDS, 0), 0
         self._readings = np.empty((len(self._used), len(lines)), READING)
         self._detector: Detector | None = None
+        self._closing: ClosingFlats | None = None
+        self._unfit = np.zeros((len(rows), 1), bool)
+        """In the exact pass: the rows whose projections each get their own change of the beam."""
+        self._holding = len(self._used) if settings.holds_sinograms else 0
+        """So many of the first projections are held."""
+        self._holding = self._holding or steadied_after(len(self._used)) * settings.steadies_stripes
         self._held: np.ndarray | None = None
+        self._put_off: deque[np.ndarray] | None = deque() if _is_put_off(settings) else None
         self.finals: list[Rounded] = []
         """If there are steps on slices, once every frame is in."""
 
@@ -124,85 +142,132 @@ class Corrector:
         if kind != "projections":
             self._calibration.add(kind, first, frames[:, within(self._calibration.band, bands.rows)])
         elif count:
-            numbers = self._used[self._seen : self._used.searchsorted(first + count)]
-            self._add_projections(self._resampler(self._cut(frames, first, numbers, bands)), count)
+            own = self._cut(frames, first, slice(*self._used.searchsorted([first, first + count])), bands)
+            self._add_projections(own) if self._put_off is None else self._put_off.append(own.copy())
+        if count and self._is_whole:
+            self._all_added()
+
+    @property
+    def has_put_off(self) -> bool:
+        return self._put_off is not None
+
+    def catch_up(self) -> None:
+        """Before a slice is closed."""
+        while self._put_off:
+            self._add_projections(self._put_off.popleft())
+        self._put_off = None
 
     def flaws(self, row: int) -> Flaws:
         of_sum = self._sum.flaws(row)
         if not self._detector:
             return of_sum
-        own = self._detector.flaws(self._homes[len(self._homes) // 2, row % len(self._rows)])
+        own = self._detector.flaws(self._usual_homes[row % len(self._rows)], self._is_whole)
         left_out = (*own.left_out, *(some for some in of_sum.left_out if some.kind == "projections"))
         return replace(
             own, mended_samples=of_sum.mended_samples, left_out=left_out, continued_lines=of_sum.continued_lines
         )
 
-    def _cut(self, frames: np.ndarray, first: int, numbers: np.ndarray, bands: Bands) -> np.ndarray:
+    @property
+    def _is_whole(self) -> bool:
+        return all(count == self._settings.count(kind) for kind, count in self._given.items())
+
+    def _cut(self, frames: np.ndarray, first: int, used: slice, bands: Bands) -> np.ndarray:
         """Its own rows of those projections."""
+        numbers = self._used[used]
         if bands.starts is None:
             frames = frames[:, within(self._band, bands.rows)]
             return frames if len(numbers) == len(frames) else frames[numbers - first]
         size, starts = self._settings.bin, np.array([bands.starts[number] for number in numbers.tolist()], int)
-        rows = (size * self._places[self._seen :][: len(numbers)]).repeat(size, axis=1) - starts[:, None]
+        rows = (size * self._places[used]).repeat(size, axis=1) - starts[:, None]
         return np.asarray(frames[(numbers - first)[:, None], rows + np.arange(len(self._band)) % size])
 
     def _begin(self) -> Detector:
-        lines = self._resampler.settings
-        detector = Detector(lines, self._calibration, self._places - self._calibration.lines.start)
-        centers = self._resampler.centers(np.array([self._center], float))
-        rings = partial(remove_rings, lines.chosen, self._readings, centers, self._threads)
-        stages = stages_for(self._settings, self._rows, detector.field, self._threads, rings)
-        self._early = list(itertools.takewhile(lambda stage: isinstance(stage, OnProjections), stages))
-        self._late = stages[len(self._early) :]
-        flats = detector.flats(self._homes[len(self._homes) // 2], _made_up_flats(self._settings))
+        settings = self._settings
+        detector = Detector(self._resampler.settings, self._calibration, self._places - self._calibration.lines.start)
+        self._stages = stages_for(settings, self._rows, detector.field, self._threads, self._readings, self._center)
+        self._early = list(itertools.takewhile(lambda stage: isinstance(stage, OnProjections), self._stages))
+        if late_flats(settings):
+            self._closing = ClosingFlats(detector.shares, detector.late_change, partial(_through, self._stages))
+            if self._calibration.is_exact:
+                self._unfit[:, 0] = self._closing.unfit_rows(detector.noise(self._usual_homes))
+        flats = detector.flats(self._usual_homes, _made_up_flats(settings))
         self._sum.add_lines("flats", flats, len(flats))
         return detector
 
-    def _add_projections(self, frames: np.ndarray, count: int) -> None:
-        """`count` includes those that are not used."""
+    def _add_projections(self, frames: np.ndarray) -> None:
+        """Only those that are used."""
         self._detector = detector = self._detector or self._begin()
-        first, frames = self._seen, detector.cleaned(self._seen, frames) if len(frames) else frames
-        self._seen += len(frames)
-
-        def correct(some: slice) -> np.ndarray:
-            lines, self._readings[first:][some] = detector.lines(first + some.start, frames[some])
-            return _through(self._early, first + some.start, lines)
-
-        pieces = self._pieces(frames)
-        if self._late and first < len(self._used):
-            for some, lines in zip(pieces, self._threads.map(correct, pieces), strict=True):
-                self._hold(first + some.start, lines)
-            if self._seen == len(self._used):
-                self._pass_on_the_held()
-        else:
+        frames = self._resampler(frames)
+        frames = detector.cleaned(self._seen, frames) if len(frames) else frames
+        to_hold, frames = np.split(frames, [max(0, self._holding - self._seen)])
+        if len(to_hold):
+            pieces, first = self._pieces(to_hold), self._seen
+            corrected = self._threads.map(
+                lambda some: _through(self._early, *self._lines(detector, to_hold, some)), pieces
+            )
+            for some, lines in zip(pieces, corrected, strict=True):
+                self._held = self._room_for(lines) if self._held is None else self._held
+                self._held[first:][some] = lines
+            self._seen += len(to_hold)
+        if self._held is not None and self._seen == self._holding:
+            self._pass_on_the_held()
+        if self._seen >= self._holding:
             ready = np.empty((len(frames), len(self._rows), frames.shape[2]), np.float32)
-            self._threads.map(lambda some: transmissions(correct(some), ready[some]), pieces)
-            self._sum.add_lines("projections", ready, count, self._readings_of(slice(first, self._seen)))
-        if self._given["projections"] == self._settings.angles and at_stage(self._settings.own_steps, "slice"):
-            self.finals = self._threads.map(self._final, range(self._sum.count))
+            self._threads.map(
+                lambda some: self._finish(*self._lines(detector, frames, some), ready[some]), self._pieces(frames)
+            )
+            self._seen += len(frames)
+            self._pass_on(self._seen - len(frames), ready)
 
-    def _readings_of(self, some: slice) -> np.ndarray:
-        return np.take_along_axis(self._readings[some], self._homes[some], axis=1)
+    def _lines(self, detector: Detector, frames: np.ndarray, some: slice) -> tuple[int, np.ndarray]:
+        """Of some of the next projections, with the number of the first."""
+        first = self._seen + some.start
+        lines, self._readings[self._seen :][some] = detector.lines(first, frames[some])
+        if self._closing:
+            self._closing.watch(first, lines)
+        return first, lines
 
-    def _hold(self, first: int, lines: np.ndarray) -> None:
-        self._held = self._room_for(lines) if self._held is None else self._held
-        self._held[first : first + len(lines)] = lines
+    def _finish(self, first: int, lines: np.ndarray, ready: np.ndarray, stages: slice = slice(None)) -> None:
+        corrected = _through(self._stages[stages], first, lines)
+        if self._closing and self._unfit.any():
+            corrected = np.where(self._unfit, self._closing.changed(first, lines), corrected)
+        transmissions(corrected, ready)
+
+    def _pass_on(self, first: int, ready: np.ndarray) -> None:
+        """The sum also counts the projections that are not used."""
+        some, given = slice(first, first + len(ready)), self._given["projections"]
+        given = min(given, int(self._used[some.stop])) if some.stop < len(self._used) else given
+        readings = np.take_along_axis(self._readings[some], self._homes[some], axis=1)
+        self._sum.add_lines("projections", ready, given - self._sum.projections, readings)
 
     def _room_for(self, lines: np.ndarray) -> np.ndarray:
-        """For all projections. Each row's sinogram is in one piece."""
-        return np.empty((lines.shape[1], len(self._readings), lines.shape[2]), np.float32).swapaxes(0, 1)
+        """Each row's sinogram is in one piece."""
+        return np.empty((lines.shape[1], self._holding, lines.shape[2]), np.float32).swapaxes(0, 1)
 
     def _pass_on_the_held(self) -> None:
         held, self._held = self._held, None
         assert held is not None
-        for stage in self._late:
+        done = 1 + max(place for place, stage in enumerate(self._stages) if not isinstance(stage, OnProjections))
+        for stage in self._stages[len(self._early) : done]:
             held = self._on_all(stage, held)
-        step = max(16, _STRETCH_PIXELS // held[0].size)
-        for first in range(0, len(held), step):
-            some = slice(first, first + step)
-            given = self._used[first + step] if first + step < len(held) else self._given["projections"]
-            ready, readings = transmissions(held[some]), self._readings_of(some)
-            self._sum.add_lines("projections", ready, int(given) - self._sum.projections, readings)
+        for first in range(0, len(held), step := max(16, _STRETCH_PIXELS // held[0].size)):
+            self._pass_on(first, self._finished(first, held[first : first + step], slice(done, None)))
+
+    def _finished(self, first: int, lines: np.ndarray, stages: slice) -> np.ndarray:
+        ready = np.empty((len(lines), len(self._rows), lines.shape[2]), np.float32)
+        self._threads.map(
+            lambda some: self._finish(first + some.start, lines[some], ready[some], stages), self._pieces(lines)
+        )
+        return ready
+
+    def _all_added(self) -> None:
+        if (closing := self._closing) and self._detector:
+            factors = np.where(self._unfit, np.float32(1), closing.factors())
+            if not self._calibration.is_exact:
+                factors[:, closing.unfit_rows(self._detector.noise(self._usual_homes))] = np.nan
+            self._sum.add_change(*(np.nan_to_num(factors, nan=1) if self._calibration.is_exact else factors))
+        if at_stage(self._settings.own_steps, "slice"):
+            self.finals = self._threads.map(self._final, range(self._sum.count))
 
     def _on_all(self, stage: Stage, held: np.ndarray) -> np.ndarray:
         if not isinstance(stage, OnProjections):
@@ -226,7 +291,7 @@ class Corrector:
 
 
 def _through(stages: Sequence[Stage], first: int, lines: np.ndarray) -> np.ndarray:
+    """Any others have seen the projections that were held, and need no more."""
     for stage in stages:
-        assert isinstance(stage, OnProjections)
-        lines = stage.run(first, lines)
+        lines = stage.run(first, lines) if isinstance(stage, OnProjections) else lines
     return lines

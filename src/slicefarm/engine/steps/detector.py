@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from slicefarm.engine.beam_change import halfway
+from slicefarm.engine.beam_change import halfway, steady_factors
 from slicefarm.engine.flat_field import FlatField, flat_field, no_references
 from slicefarm.engine.medians import middle
 from slicefarm.engine.resampling import Resampler
@@ -19,6 +19,7 @@ from slicefarm.engine.verdicts import GOOD, READING, listed
 from slicefarm.engine.zingers import Zingers
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
+from slicefarm.model.sectors import late_flats
 
 _FEW, ROWS_AT_ONCE = 10, 64
 
@@ -36,7 +37,8 @@ def line_integrals(transmitted: np.ndarray) -> np.ndarray:
 
 def few_exposures(settings: ScanSettings) -> dict[FrameKind, list[int]]:
     """The numbers of enough darks and flats for a field that no slice is made with."""
-    used = {kind: settings.used(kind) for kind in FRAME_KINDS[:2]}
+    counts = {"darks": settings.darks, "flats": settings.flats - late_flats(settings)}
+    used = {kind: [number for number in settings.used(kind) if number < counts[kind]] for kind in FRAME_KINDS[:2]}
     return {kind: list(some[:: math.ceil(len(some) / _FEW)]) for kind, some in used.items() if some}
 
 
@@ -62,12 +64,19 @@ class _Pixels(NamedTuple):
 
 
 class Calibration:
-    """What the darks and flats say of these `lines`, which are in the detector's rows `band`. Sums may share it."""
+    """What the darks and flats say of these `lines`, which are in the detector's rows `band`. Sums may share it.
 
-    def __init__(self, settings: ScanSettings, lines: range, band: range) -> None:
+    Projections are corrected without the `late` flats, whenever those come. Only the exact pass goes by them, in rows
+    where they show that some opening flat or some pixel was misjudged.
+    """
+
+    def __init__(
+        self, settings: ScanSettings, lines: range, band: range, late: int = 0, is_exact: bool = False
+    ) -> None:
         self.lines, self.band, self._resampler = lines, band, resampler_of(settings, lines, band)
         self._settings, self._given = self._resampler.settings, dict.fromkeys(FRAME_KINDS, 0)
         self._exposures = no_references(len(lines), self._settings.columns)
+        self._late, self.is_exact = late, is_exact
 
     def add(self, kind: FrameKind, first: int, frames: np.ndarray) -> None:
         """Those that it has already are passed over."""
@@ -77,22 +86,57 @@ class Calibration:
             self._exposures[kind].append(self._resampler(frames[wanted]))
 
     @functools.cached_property
+    def whole(self) -> _Pixels:
+        """By all the flats."""
+        assert self._given["flats"] == self._settings.flats, "Some flats have not come."
+        if self._late:
+            _ = self._opening
+        whole, self._exposures = self._measured(0), {}
+        return whole
+
+    @functools.cached_property
     def pixels(self) -> _Pixels:
-        """A helix passes over all rows, whose scratch space would be too much at once."""
-        assert self._given["flats"] == self._settings.flats, "Corrections need all flats first."
-        exposures, self._exposures = self._exposures.values(), {}
-        blocks = (np.s_[:, row : row + ROWS_AT_ONCE] for row in range(0, len(self.lines), ROWS_AT_ONCE))
-        parts = [self._of(*(np.concatenate([it[rows] for it in some]) for some in exposures)) for rows in blocks]
-        return _Pixels(*map(np.concatenate, zip(*parts, strict=True)))
+        """Those that the projections are corrected with."""
+        if not self._late:
+            return self.whole
+        if not self.is_exact:
+            return self._opening
+        field = [np.where(self._is_overturned, *pair) for pair in zip(self.whole[:3], self._opening, strict=False)]
+        return _Pixels._make([*field, *self._opening[3:]])
 
     @property
     def field(self) -> FlatField:
         return FlatField(*self.pixels[:3])
 
-    def _of(self, darks: np.ndarray, flats: np.ndarray) -> _Pixels:
+    @functools.cached_property
+    def late_lines(self) -> np.ndarray:
+        """What the late flats add to ln T, steadily and by its share. They are NaN where that takes the exact pass."""
+        steady = -line_integrals(steady_factors(FlatField(*self.whole[:3]), self.field)[None])[0]
+        return np.where(self._is_overturned & (not self.is_exact), np.float32(np.nan), [steady, self.whole.change])
+
+    @functools.cached_property
+    def _opening(self) -> _Pixels:
+        return self._measured(self._settings.chosen.closing_flats or 0)
+
+    @property
+    def _is_overturned(self) -> np.ndarray:
+        whole, opening = self.whole, self._opening
+        others = np.isnan(whole.gain) != np.isnan(opening.gain), whole.on_darks != opening.on_darks
+        on_flats = whole.on_flats[:, : opening.on_flats.shape[1]] != opening.on_flats
+        return np.asarray(np.concatenate([*others, on_flats], axis=1).any(axis=1, keepdims=True))
+
+    def _measured(self, unused: int) -> _Pixels:
+        """Without so many of the last flats. A helix has all rows, whose scratch space would be too much at once."""
+        parts = list[_Pixels]()
+        for rows in (np.s_[:, row : row + ROWS_AT_ONCE] for row in range(0, len(self.lines), ROWS_AT_ONCE)):
+            darks, flats = (np.concatenate([it[rows] for it in some]) for some in self._exposures.values())
+            parts.append(self._of(darks, flats[: self._settings.chosen.flats - unused], not unused))
+        return _Pixels(*map(np.concatenate, zip(*parts, strict=True)))
+
+    def _of(self, darks: np.ndarray, flats: np.ndarray, are_all: bool) -> _Pixels:
         field, verdicts, saturated = flat_field(self._settings.chosen, darks, flats)
         good = verdicts["flats"] == GOOD
-        field, change = halfway(self._settings, field, flats, good)
+        field, change = halfway(self._settings, field, flats, good) if are_all else (field, None)
         noise = np.zeros_like(field.gain)
         if len(flats) > 1:
             last = flats[np.argsort(good, axis=0, kind="stable")[-2:], np.arange(flats.shape[1])]
@@ -109,8 +153,9 @@ class Detector:
     """
 
     def __init__(self, settings: ScanSettings, calibration: Calibration, places: np.ndarray) -> None:
-        self._settings, self._pixels, self._places = settings, calibration.pixels, places
-        self._shares = ((np.array(settings.used("projections")) + 0.5) / settings.angles - 0.5).astype(np.float32)
+        self._settings, self._calibration, self._places = settings, calibration, places
+        self._pixels = calibration.pixels
+        self.shares = ((np.array(settings.used("projections")) + 0.5) / settings.angles - 0.5).astype(np.float32)
         self._field, self._middle = calibration.field.part, places[len(places) // 2]
         self.field = self._field(self._middle)
         """In the middle of those projections."""
@@ -133,22 +178,32 @@ class Detector:
         for some, rows in self._runs(first, frames):
             logarithms, readings[some] = self._field(rows).corrected(frames[some])
             if self._pixels.change.size:
-                logarithms += self._shares[first:][some, None, None] * self._pixels.change[rows]
+                logarithms += self.shares[first:][some, None, None] * self._pixels.change[rows]
             np.negative(logarithms, out=lines[some])
         return lines, readings
 
+    def late_change(self, number: int) -> np.ndarray:
+        """Once the late flats have come: what the line integrals of this projection lack."""
+        steady, changing = self._calibration.late_lines[:, self._places[number]]
+        return np.asarray(-steady - self.shares[number] * changing)
+
+    def noise(self, rows: np.ndarray) -> np.ndarray:
+        """Half the difference of two flats."""
+        return np.asarray(self._pixels.noise[self._middle[rows]])
+
     def flats(self, rows: np.ndarray, count: int) -> np.ndarray:
         """One or two for a sum of transmissions. Their mean is 1, but they show the real ones' noise and slits."""
-        noise = self._pixels.noise[self._middle[rows]]
+        noise = self.noise(rows)
         flats = np.stack([1 + noise, 1 - noise][:count])
         for row, lit in enumerate(self._field(self._middle[rows]).lit()):
             # The sum takes one more column for half shadow.
             flats[:, row, : max(0, lit.start - 1)] = flats[:, row, lit.stop + 1 :] = 0
         return flats
 
-    def flaws(self, row: int) -> Flaws:
+    def flaws(self, row: int, has_all_flats: bool) -> Flaws:
         """But for those of single projections."""
-        verdicts = zip(FRAME_KINDS, (self._pixels.on_darks, self._pixels.on_flats), strict=False)
+        pixels = self._calibration.whole if has_all_flats else self._pixels
+        verdicts = zip(FRAME_KINDS, (pixels.on_darks, pixels.on_flats), strict=False)
         of_kinds = (
             listed(kind, some[self._middle[row]], np.array(self._settings.used(kind))) for kind, some in verdicts
         )

@@ -6,22 +6,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from slicefarm.engine.bad_projections import FEWEST_ANGLES, verdicts_on
 from slicefarm.engine.flat_field import FlatField
-from slicefarm.engine.opening import longest_run
 from slicefarm.engine.paganin import Filter, Retrieval
-from slicefarm.engine.rings import Stripes
-from slicefarm.engine.steps.detector import line_integrals, transmissions
+from slicefarm.engine.steps.detector import line_integrals, resampler_of, transmissions
 from slicefarm.engine.steps.hosts import Hosts
 from slicefarm.engine.steps.moving import Mover
 from slicefarm.engine.steps.own import hardened, sorted_median
+from slicefarm.engine.steps.stripes import Steadier, remove_rings
 from slicefarm.engine.steps.trial import NOT_DETERMINISTIC
 from slicefarm.engine.threads import Threads
-from slicefarm.engine.verdicts import GOOD
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.steps import BLOCK_ROWS, Step, failed, rows_for, widened
-
-_FRAMES_AT_ONCE = 32
 
 
 class OnProjections(NamedTuple):
@@ -31,7 +26,7 @@ class OnProjections(NamedTuple):
 
 class OnSinograms(NamedTuple):
     run: Callable[[np.ndarray], object]
-    """Takes all the projections, and changes them in place."""
+    """Takes all the projections that are held, and may change them in place."""
 
 
 Stage = OnProjections | OnSinograms
@@ -48,9 +43,13 @@ def _rows_moved(settings: ScanSettings, rows: range, margin: int = 0) -> range:
 
 
 def stages_for(
-    settings: ScanSettings, rows: range, field: FlatField, threads: Threads, rings: Callable[[np.ndarray], object]
+    settings: ScanSettings, rows: range, field: FlatField, threads: Threads, readings: np.ndarray, center: float | None
 ) -> list[Stage]:
-    """Stripes go first, while they are still sharp and on the detector's columns."""
+    """Stripes go first, while they are still sharp and on the detector's columns. `center` tells them from true rings.
+
+    `readings` are filled in as the projections come.
+    """
+    resampler = resampler_of(settings, read := rows_read(settings, rows), settings.with_margins(rows))
     steps = [step for step in settings.own_steps if step.found.stage != "slice"]
     needed = [rows_for(steps[done:], rows, settings.slices) for done in range(len(steps) + 1)]
     stages, band = list[Stage](), _rows_moved(settings, rows)
@@ -58,13 +57,20 @@ def stages_for(
         reach = round(2 * (settings.ring_strength or 1))
         stages.append(OnSinograms(partial(_each_row, lambda _, sinogram: sorted_median(sinogram, reach), threads)))
     elif settings.removes_rings_first:
-        stages.append(OnSinograms(rings))
+        centers = resampler.centers(np.array([center], float))
+        stages.append(OnSinograms(partial(remove_rings, resampler.settings.chosen, readings, centers, threads)))
     if settings.paganin:
         field = FlatField.of_gain(np.ones_like(field.gain)) if settings.helix else field  # No line keeps its pixels.
-        stages.append(_retrieving(Filter.of(settings), field, within(band, rows_read(settings, rows)), threads))
+        stages.append(_retrieving(Filter.of(settings), field, within(band, read), threads))
     if settings.is_mapped:
         mover, numbers = Mover(settings, needed[0], band), np.array(settings.used("projections"))
-        stages.append(OnProjections(lambda first, lines: mover.moved(numbers[first:][: len(lines)], lines)))
+        moving = OnProjections(lambda first, lines: mover.moved(numbers[first:][: len(lines)], lines))
+        if settings.steadies_stripes:
+            steadier = Steadier(resampler.settings.chosen, readings, threads)
+            stages.append(OnSinograms(partial(steadier.learn, mover, numbers)))
+            stages.append(OnProjections(lambda first, it: moving.run(first, it - steadier.stripes) + steadier.mean))
+        else:
+            stages.append(moving)
     if coefficients := settings.beam_hardening:
         stages.append(OnProjections(lambda _, lines: hardened(lines, coefficients)))
     for step, given, wanted in zip(steps, needed, needed[1:], strict=False):
@@ -109,20 +115,3 @@ def _retrieving(kernel: Filter, field: FlatField, own: slice, threads: Threads) 
     """The filter tells by the gains which rows are lit, so it is given counts again."""
     retrieval = Retrieval(kernel, FlatField.of_gain(field.gain), own, Threads(1, threads.instruction_set))
     return OnProjections(lambda _, lines: line_integrals(retrieval.filtered(transmissions(lines) / field.gain)[0]))
-
-
-def remove_rings(
-    settings: ScanSettings, readings: np.ndarray, centers: np.ndarray, threads: Threads, lines: np.ndarray
-) -> None:
-    """As a sum would, which cannot once other stages have blurred or moved them. The settings are the lines' own."""
-    good = np.ones(readings.shape, bool)
-    if settings.angles >= FEWEST_ANGLES and not settings.keep_bad_frames:
-        good = verdicts_on(readings, longest_run(settings)) == GOOD
-    stripes, field = Stripes(settings, lines.shape[1]), FlatField.of_gain(np.ones_like(lines[0]))
-    watched = stripes.wanted
-    for first in range(0, watched, _FRAMES_AT_ONCE):
-        stripes.watch(transmissions(lines[:watched][first:][:_FRAMES_AT_ONCE]), field, good, None)
-    factors = stripes.factors(centers, threads)
-    for first, some in stripes.by_projection(factors) if len(factors) > 1 else ():
-        lines[first : first + len(some)] += line_integrals(some)
-    lines[watched if len(factors) > 1 else 0 :] += line_integrals(stripes.to_come(factors)[None])

@@ -1,0 +1,120 @@
+"""What lets a wide scan with corrections be summed before its closing flats and its centre, or be returned early."""
+
+import functools
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from scipy.ndimage import gaussian_filter
+
+from slicefarm import engine
+from slicefarm.engine.steps.trial import with_tried_steps
+from slicefarm.engine.sweeps import Sums
+from slicefarm.model.lens import Lens
+from slicefarm.model.sectors import in_sectors, late_flats, with_found_center
+from tests.engine.steps.scans import SMALL, Held, error
+
+WIDE, ROWS = SMALL.but(rows=24, columns=512, angles=np.arange(360) * 0.5, counts=20_000), range(10, 14)
+JITTER, DRIFT = np.random.default_rng(0).normal(0, 1.5, (360, 2)), np.outer(np.arange(360) / 360, [4, 3])
+CORRECTIONS = {
+    "lens": {"distortion": Lens(250, 12, (1, 0, 3e-7))},
+    "hardening": {"beam_hardening": (1, 0.3)},
+    "jitter": {"shifts_px": JITTER},
+    "drift": {"shifts_px": DRIFT, "beam_hardening": (1, 0.1)},
+    "helix": {"helical_rows_per_turn": -20},
+}
+
+
+@functools.cache
+def in_a_beam(moves, is_helical):
+    """Its stripes move by this share of their height, and it fades. Half of the flats come last."""
+    scan = Held(WIDE.but(angles=np.arange(720) * 0.75) if is_helical else WIDE)
+    first, second = gaussian_filter(np.random.default_rng(5).normal(size=(2, 24, 512)), (0, 1.5, 25))
+    for kind in ("flats", "projections"):
+        time = np.linspace(0, 1, len(scan.frames[kind]))[:, None, None]
+        moved = moves * (time.round() if kind == "flats" else time)
+        stripes = 0.05 * (first * (np.cos(moved) - 1) + second * np.sin(moved)) / np.std([first, second])
+        scan.frames[kind] = np.rint((scan.frames[kind] - 100.0) * np.exp(stripes - 0.06 * moved) + 100).astype("u2")
+    scan.settings = replace(scan.settings, closing_flats=5, tolerance=None, remove_rings=True)
+    return scan
+
+
+def streamed(scan, settings, threads, rows=ROWS):
+    """As a worker does it, with the closing flats and the centre last. Also gives how many sectors came before them."""
+    sums = Sums(replace(settings, center=None), rows, threads)
+    for kind, numbers in [("darks", range(5)), ("flats", range(5)), ("projections", range(settings.angles))]:
+        for number in numbers:
+            band = sums.bands.of_frame(kind, number) or range(sums.bands.height)
+            sums.add(kind, scan.read_band(kind, [number], band))
+    early = len(sums.sectors(0))
+    sums.add("flats", scan.read_band("flats", range(5, 10), sums.band))
+    sums.take_center(settings.center)
+    return [sums.close(index) for index in range(len(rows))], early
+
+
+def as_found(scan, correction):
+    settings = scan.settings.changed(CORRECTIONS[correction])
+    return with_found_center(replace(settings, center=None), settings.center)
+
+
+@pytest.mark.parametrize("correction", CORRECTIONS)
+def test_in_a_steady_beam_a_corrected_scan_needs_its_closing_flats_only_to_close(threads, correction):
+    settings = as_found(scan := in_a_beam(0, correction == "helix"), correction)
+    assert in_sectors(settings) and late_flats(settings) == 5
+    closed, early = streamed(scan, settings, threads)
+    assert early > 1 and all(closed)
+    whole = np.array(list(engine.reconstruct(settings, scan.read_band, threads, range(9, 15))))
+    assert np.array([one.final.image for one in closed]).tobytes() == whole[1:-1].tobytes()
+    unrounded = np.array(list(engine.reconstruct(replace(settings, tolerance=0), scan.read_band, threads, ROWS)))
+    noise = error(unrounded[1:], unrounded[:-1]) / 2
+    assert error(whole[1:-1], unrounded) < noise / 20
+
+
+@pytest.mark.parametrize("correction", CORRECTIONS)
+def test_a_moving_beam_is_followed_as_well_as_with_all_flats_first(threads, correction):
+    """A step makes the frames wait for all flats."""
+    steady, scan = (in_a_beam(moves, correction == "helix") for moves in (0, 0.5))
+    settings = as_found(scan, correction)
+    waiting = with_tried_steps(settings.changed({"steps": ["scale_slice:factor=1"]}), threads.hosts)
+
+    def coarse(scan, settings):
+        return gaussian_filter(list(engine.reconstruct(settings, scan.read_band, threads, ROWS)), (0, 3, 3))
+
+    truth, unfollowed = coarse(steady, settings), replace(settings, closing_flats=None)
+    late, first, never = (error(coarse(scan, one), truth) for one in (settings, waiting, unfollowed))
+    assert late < 1.1 * first < never / 1.5
+    assert all(streamed(scan, settings, threads)[0]) == (correction == "lens")
+    alone = engine.reconstruct(settings, scan.read_band, threads, range(11, 12))
+    assert next(alone).tobytes() == list(engine.reconstruct(settings, scan.read_band, threads, ROWS))[1].tobytes()
+
+
+def test_closing_flats_overrule_opening_ones_that_all_show_the_sample(threads):
+    sound, scan = in_a_beam(0, False), Held(WIDE)
+    scan.frames["flats"][:5] = scan.frames["projections"][0]
+    scan.settings, flaws = sound.settings, []
+    found, truth = (one.volume(threads, ROWS, flaws, beam_hardening=(1, 0.3)) for one in (scan, sound))
+    assert error(*(gaussian_filter(it, (0, 3, 3)) for it in (found, truth))) < 0.02
+    assert [(some.kind, some.frames) for some in flaws[0].left_out] == [("flats", [0, 1, 2, 3, 4])]
+
+
+@pytest.mark.parametrize("shifts", [JITTER * [1, 0], DRIFT * [1, 0], DRIFT * [5, 0]], ids=["jitter", "drift", "far"])
+def test_stripes_are_removed_though_shifts_make_them_wander(threads, shifts):
+    made = WIDE.but(rows=6, counts=50_000, shift_px=lambda _: shifts[:, :1])
+    striped = Held(made.but(spoil=lambda light: light * np.where(np.arange(512) % 23 == 7, 0.92, 1)))
+    truth, kept = (scan.volume(threads, range(2, 4), shifts_px=shifts) for scan in (Held(made), striped))
+    assert not striped.settings.changed({"shifts_px": shifts, "remove_rings": True}).holds_sinograms
+    assert error(striped.volume(threads, range(2, 4), shifts_px=shifts, remove_rings=True), truth) < 0.55 * error(
+        kept, truth
+    )
+    assert error(Held(made).volume(threads, range(2, 4), shifts_px=shifts, remove_rings=True), truth) < 0.02
+
+
+def test_sorted_rows_are_worked_on_a_few_at_a_time_as_they_are_asked_for():
+    settings = (scan := Held()).settings.changed({"ring_method": "sorting"})
+    with engine.Threads(2) as threads:
+        sums = Sums(settings, range(12), threads)
+        for kind, frames in scan.frames.items():
+            sums.add(kind, frames[:, :12])
+        closed = sums.close(5)
+        assert [sums.preview(index)[1] for index in range(12)] == [0] * 4 + [settings.angles] * 4 + [0] * 4
+        assert closed.final.image.tobytes() == scan.volume(threads, range(5, 6), ring_method="sorting").tobytes()

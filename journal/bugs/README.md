@@ -277,6 +277,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [plates-flats-and-far-heights](engine/plates-flats-and-far-heights.md): Sound plates and flats were blamed, and a stack kept a height that was far off
 - [range-stretches-over-a-stopped-scan](engine/range-stretches-over-a-stopped-scan.md): `--angle-range` stretches over a scan that stopped early
 - [repeated-exposures-lose-their-weight](engine/repeated-exposures-lose-their-weight.md): An encoder's jitter threw away most repeated exposures
+- [replaced-step-keeps-its-old-process](engine/replaced-step-keeps-its-old-process.md): A step that was replaced under the same version gave slices that their recipe did not name
 - [report-blames-pins-plates-and-flats](engine/report-blames-pins-plates-and-flats.md): The report blamed sound pins, plates, flats and centres
 - [report-misses-faint-faults](engine/report-misses-faint-faults.md): The report missed faults near the noise, and blamed sound flats
 - [report-waits-for-a-missing-flat](engine/report-waits-for-a-missing-flat.md): A scan that lacked one flat or dark had an empty report

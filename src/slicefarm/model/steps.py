@@ -12,6 +12,8 @@ import xxhash
 from slicefarm.model.errors import Problem, invalid
 
 Stage = Literal["projection", "sinogram", "slice"]
+Code = tuple[str, str, str]
+"""A step's name, its version and its digest. Code may be replaced without a new version."""
 
 MOST_STEPS, MOST_VALUES_BYTES = 16, 10_000
 BLOCK_ROWS = 8
@@ -35,6 +37,8 @@ class Installed(msgspec.Struct, frozen=True, kw_only=True):
     stage: Stage
     margin_rows: int
     sizes: Sizes
+    values: dict[str, Any] = {}
+    """Those that it was tried with. A sweep calls it with others."""
     digest: str = ""
     """Empty if it gave no result, or not always the same one."""
     fault: str = ""
@@ -80,8 +84,8 @@ class Step(msgspec.Struct, frozen=True, eq=False, omit_defaults=True, forbid_unk
         return self.installed
 
     @property
-    def code(self) -> tuple[str, str]:
-        return self.name, self.found.version
+    def code(self) -> Code:
+        return self.name, self.found.version, self.found.digest
 
     @property
     def _values_json(self) -> str:
@@ -112,7 +116,7 @@ def failed(step: Step, what: str) -> Problem:
 
 def engine_with(engine: str, steps: Sequence[Step]) -> str:
     """Steps are part of a scan's engine. So only workers with their versions, and the same bytes, get its rows."""
-    found = [(step._values_json, *step.code, step.found.margin_rows, step.found.digest) for step in steps]
+    found = [(step._values_json, *step.code, step.found.margin_rows) for step in steps]
     return f"{engine}+{xxhash.xxh3_64_hexdigest(json.dumps(found).encode())}" if steps else engine
 
 

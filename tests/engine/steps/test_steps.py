@@ -4,11 +4,13 @@ import numpy as np
 import pytest
 from scipy.ndimage import median_filter
 
+from slicefarm import engine
 from slicefarm.engine.steps import hosts
 from slicefarm.engine.steps.detector import transmissions
 from slicefarm.engine.steps.own import sorted_median
 from slicefarm.engine.steps.trial import tried
 from slicefarm.model.errors import Problem
+from slicefarm.model.recipe import Sweep
 from slicefarm.model.steps import Installed, Sizes, Step, engine_with, most_margin, rows_for
 from tests.engine.steps import examples
 from tests.engine.steps.scans import SMALL, Held, error
@@ -135,3 +137,22 @@ def test_another_version_or_other_bytes_make_another_engine(threads, monkeypatch
     assert first == again and len({first, *others}) == 3
     with pytest.raises(Problem, match=r"is now at version 2, not 1\.0"):
         SCAN.volume(threads, steps=found[0])
+
+
+@pytest.mark.parametrize("sweep", [None, Sweep(row=3, setting="steps.scale_slice.factor", values=(2,))])
+def test_code_that_is_replaced_under_its_version_makes_only_the_slices_of_its_own_trial(threads, monkeypatch, sweep):
+    def made(steps, threads=threads):
+        settings = SCAN.settings.changed({"steps": steps})
+        if sweep:
+            return next(engine.reconstruct_sweep(settings, SCAN.read_band, threads, sweep)).tobytes()
+        return next(engine.reconstruct(settings, SCAN.read_band, threads, range(3, 4))).tobytes()
+
+    asked = (Step("scale_slice", {"factor": 3}),)
+    old = tried(asked, SIZES, threads.hosts)
+    before = made(old)
+    monkeypatch.setenv("EXAMPLES_SKEW", "0.5")
+    new = tried(asked, SIZES, threads.hosts)
+    with engine.Threads(1) as fresh:
+        assert made(new) == made(new, fresh) != before == made(old)
+        with pytest.raises(Problem, match="has been replaced"):
+            made(old, fresh)

@@ -13,9 +13,11 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
+from slicefarm.engine.steps.sample import digest_of, sample_for
 from slicefarm.model.errors import Problem, invalid, unavailable
-from slicefarm.model.steps import Step, failed
+from slicefarm.model.steps import Code, Step, failed
 
 PATIENCE_S, _PATIENCE_FACTOR = 20.0, 50
 """A call hangs once it has taken so long, and so many times as long as on the sample besides."""
@@ -83,25 +85,36 @@ class Host:
             raise failed(step, f"crashed: {how}.") from None
 
 
+def _require_as_tried(host: Host, step: Step, patience_s: float) -> None:
+    """A new process loads whatever is installed by now."""
+    found, tried = step.found, replace(step, values=step.found.values)
+    if (version := host.load(step)[0]) != found.version:
+        raise Problem(409, "conflict", f"Step {step.name!r} is now at version {version}, not {found.version}.")
+    if found.digest and digest_of(host.call(tried, sample_for(found), patience_s)) != found.digest:
+        how = "gives other bytes on the sample than when it was tried, so it has been replaced or is not deterministic"
+        raise Problem(409, "conflict", f"Step {step.name!r} {how}.")
+
+
 class Hosts:
     """As many as are called at once. Any thread may use it."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._idle = defaultdict[tuple[str, str], list[Host]](list)
-        self._busy: dict[Host, tuple[str, str] | None] = {}
-        """Each with its step's name and version, once those are known."""
+        self._idle = defaultdict[Code, list[Host]](list)
+        self._busy: dict[Host, Code | None] = {}
+        """Each with its step's code, once that is known."""
 
     def call(self, step: Step, stack: np.ndarray) -> np.ndarray:
         with self._lock:
             kept = self._idle[step.code].pop() if self._idle[step.code] else None
         with self.using(host := kept or Host(step), step.code):
-            if not kept and (version := host.load(step)[0]) != step.found.version:
-                raise Problem(409, "conflict", f"Step {step.name!r} is now at version {version}, not {step.code[1]}.")
-            return host.call(step, stack, PATIENCE_S + _PATIENCE_FACTOR * step.found.seconds)
+            patience_s = PATIENCE_S + _PATIENCE_FACTOR * step.found.seconds
+            if not kept:
+                _require_as_tried(host, step, patience_s)
+            return host.call(step, stack, patience_s)
 
     @contextlib.contextmanager
-    def using(self, host: Host, code: tuple[str, str] | None = None) -> Iterator[Host]:
+    def using(self, host: Host, code: Code | None = None) -> Iterator[Host]:
         """With a `code`, it is kept afterwards, unless something went wrong."""
         with self._lock:
             self._busy[host] = code
@@ -116,7 +129,7 @@ class Hosts:
                 else:
                     host.close()
 
-    def keep_only(self, codes: Collection[tuple[str, str] | None] = ()) -> None:
+    def keep_only(self, codes: Collection[Code | None] = ()) -> None:
         """Ends the others, also in the middle of a call."""
         with self._lock:
             for host in [host for code in self._idle.keys() - codes for host in self._idle.pop(code)]:

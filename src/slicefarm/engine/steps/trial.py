@@ -4,17 +4,15 @@ import math
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import numpy as np
-import xxhash
 from msgspec.structs import replace
 
 from slicefarm.engine.steps import hosts as hosting
+from slicefarm.engine.steps.sample import digest_of, sample_for, shape_for
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.scan import ScanSettings
-from slicefarm.model.steps import BLOCK_ROWS, FAILED, Installed, Sizes, Step, at_stage
+from slicefarm.model.steps import FAILED, Installed, Sizes, Step, at_stage
 
 NOT_DETERMINISTIC = "is not deterministic: it gave two results for the same data."
-_MOST_SAMPLE_SIDE = 4096
 _WARM_AFTER_S = 2.0
 """A quicker first call may have been mostly setting up, so a second one is timed."""
 
@@ -42,13 +40,13 @@ def _agreed(one: Installed, other: Installed) -> Installed:
 def _run(step: Step, sizes: Sizes, hosts: hosting.Hosts) -> Installed:
     with hosts.using(hosting.Host(step)) as host:
         version, stage, margin_rows = host.load(step)
-        found, digests = Installed(version=version, stage=stage, margin_rows=margin_rows, sizes=sizes), set[str]()
-        sample = _sample(found)
+        found = Installed(version=version, stage=stage, margin_rows=margin_rows, sizes=sizes, values=step.values)
+        sample, digests = sample_for(found), set[str]()
         try:
             for _ in range(2):
                 began = time.monotonic()
                 result = host.call(step, sample, hosting.PATIENCE_S)
-                digests.add(xxhash.xxh3_64_hexdigest(result.data))
+                digests.add(digest_of(result))
                 if (seconds := time.monotonic() - began) > _WARM_AFTER_S:
                     break
         except Problem as problem:
@@ -58,19 +56,5 @@ def _run(step: Step, sizes: Sizes, hosts: hosting.Hosts) -> Installed:
             return replace(found, fault=hung) if isinstance(problem.__cause__, TimeoutError) else found
     if len(digests) > 1:
         return replace(found, fault=NOT_DETERMINISTIC)
-    seconds *= math.prod(_shape(found)) / sample.size
+    seconds *= math.prod(shape_for(found)) / sample.size
     return replace(found, digest=digests.pop(), seconds=round(seconds, 6))
-
-
-def _shape(found: Installed) -> tuple[int, int]:
-    projections, columns, side = found.sizes
-    shapes = {"projection": (BLOCK_ROWS + 2 * found.margin_rows, columns), "sinogram": (projections, columns)}
-    return shapes.get(found.stage, (side, side))
-
-
-def _sample(found: Installed) -> np.ndarray:
-    """A stack of one: a rod's shadow, with noise. That is scrambled by hand, as numpy may change its random streams."""
-    height, width = (min(size, _MOST_SAMPLE_SIDE) for size in _shape(found))
-    noise = np.resize((np.arange(4001) ** 2 * 7919 % 4001).astype(np.float32) / 40_000, (1, height, width))
-    across = (2 * np.arange(width) + 1 - width) / width
-    return np.asarray(noise + np.maximum(0, 1 - 2 * across * across).astype(np.float32))

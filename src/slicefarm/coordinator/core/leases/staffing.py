@@ -81,7 +81,7 @@ class Staffing:
         workers, draining = self._fleet.healthy_workers(), self._fleet.draining
         if not (able := [worker for worker in workers if worker.report.runs(scan.header.engine)]):
             other = f"No worker runs this scan's engine, {scan.header.engine}. Start one, or re-run the scan."
-            if steps := ", ".join(" ".join(step.code) for step in scan.declared.own_steps):
+            if steps := ", ".join(f"{step.name} {step.found.version}" for step in scan.declared.own_steps):
                 other = f"No worker has shown this scan's bytes for the steps {steps}. Start one, or re-run the scan."
             return other if workers else "Waiting for workers: none is running."
         if all(w.report.name in draining and all(task.scan_id != scan.id for task in w.leases) for w in able):

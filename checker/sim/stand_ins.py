@@ -48,9 +48,12 @@ def _install_in_net() -> None:
 
 def _install_in_engine() -> None:
     """A team's bytes do not depend on its size, and real threads would only cost time."""
+    from checker.sim.steps import Host
     from slicefarm import engine
     from slicefarm.engine import _native
+    from slicefarm.engine.steps import hosts
 
+    replace(hosts, Host=Host)
     replace(_native, new_team=functools.partial(lambda real, _: real(1), _native.new_team))
     replace(engine, fingerprints=functools.partial(dict, engine.fingerprints()))
 

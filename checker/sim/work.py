@@ -11,8 +11,10 @@ import msgspec
 import numpy as np
 
 from checker.history import Reference
+from checker.sim.kernel import kernel
 from checker.sim.plan import SENDERS
 from checker.sim.rig import Rig
+from checker.sim.steps import STEPS
 from checker.workload import series
 from checker.workload.client import Client
 from checker.workload.detector import Detector
@@ -20,7 +22,17 @@ from checker.workload.groups import Group, look_around
 from checker.workload.mix import FATES
 from checker.workload.program import Program
 from checker.workload.readers import browse, probe_slices, probe_status, read_frames
-from checker.workload.scans import Maker, Pixels, Scan, digest, interlaced, noisy_scan, stack, uneven_scan
+from checker.workload.scans import (
+    Maker,
+    Pixels,
+    Scan,
+    behind_the_seam,
+    digest,
+    interlaced,
+    noisy_scan,
+    stack,
+    uneven_scan,
+)
 from checker.workload.scientist import ENDINGS, Scientist
 from checker.workload.sharing import drain_by_turns, lend_tokens, trespass
 from checker.workload.short_series import cancel_amid_flats
@@ -111,7 +123,8 @@ class Work:
         rng = self._rng
         scan = replace(uneven_scan(self._name(kind), rng, _LARGEST), searched=rng.random() < 0.3)
         scan = replace(scan, fps=scan.fps * rng.choice([1, 3, 30]))
-        return interlaced(scan, passes=2) if kind != "scientist" and rng.random() < 0.1 else scan
+        scan = interlaced(scan, passes=2) if kind != "scientist" and rng.random() < 0.1 else scan
+        return _perhaps_corrected(scan, may_move=kind in ("detector", "rivals"))
 
     async def _keep_starting(self, start: Callable[[], Awaitable[None]], over: asyncio.Event) -> None:
         async def one_after_another() -> None:
@@ -151,7 +164,8 @@ class Work:
         rng, shape = self._rng, (LEAST_ANGLES, 2, LEAST_COLUMNS)
         scan = noisy_scan(self._name("wide"), rng.getrandbits(32), shape, seconds=rng.uniform(2, 5))
         recipe = {name: value for name, value in (("remove_rings", True), ("closing_flats", 1)) if rng.random() < 0.3}
-        await self.detector_for(replace(scan, searched=rng.random() < 0.3, recipe=recipe)).send_in_order()
+        scan = replace(scan, searched=rng.random() < 0.3, recipe=recipe)
+        await self.detector_for(_perhaps_corrected(scan, may_move=True)).send_in_order()
 
     async def _series(self, over: asyncio.Event) -> None:
         """Half of them end early, and are deleted. Most of those are in the archive by then, or on their way."""
@@ -178,6 +192,11 @@ class Work:
 
     def _fork(self) -> random.Random:
         return random.Random(self._rng.getrandbits(64))
+
+
+def _perhaps_corrected(scan: Scan, may_move: bool) -> Scan:
+    rng = kernel.chance(f"corrections of {scan.name}")
+    return behind_the_seam(scan, rng, STEPS, may_move) if rng.random() < 0.3 else scan
 
 
 async def _reconstruct(scan: Scan, winners: dict[str, Pixels]) -> Reference:

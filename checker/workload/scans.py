@@ -19,6 +19,7 @@ from checker.history import Declared, Reference
 from checker.workload.command import run_slicefarm
 from slicefarm.model.processing import given
 from slicefarm.model.recipe import Rerun, Sweep
+from slicefarm.model.scan import ScanSettings
 
 SLICEFARM = [sys.executable, "-m", "slicefarm"]
 DATASETS = {"darks": "data_dark", "flats": "data_white", "projections": "data"}
@@ -52,6 +53,8 @@ class Scan:
     @property
     def rows(self) -> int:
         """Of its slices."""
+        if "helical_rows_per_turn" in self.recipe:
+            return msgspec.convert(self.settings(), ScanSettings).slices
         return int(self.detector_rows // self.recipe.get("bin", 1))
 
     @property
@@ -169,6 +172,24 @@ def interlaced(scan: Scan, passes: int) -> Scan:
     order = sorted(range(len(scan.angles_deg)), key=lambda index: index % passes)
     taken = {f"projections/{place}": scan.frames[f"projections/{index}"] for place, index in enumerate(order)}
     return replace(scan, angles_deg=[scan.angles_deg[index] for index in order], frames=scan.frames | taken)
+
+
+def behind_the_seam(scan: Scan, rng: random.Random, steps: Sequence[str], may_move: bool) -> Scan:
+    """With some of a beamline's corrections. Shifts and a helix do not suit every re-run, and need `may_move`."""
+    rows, columns, angles = scan.detector_rows, scan.columns, scan.angles_deg
+    every: dict[str, Any] = {
+        "steps": [step for step in steps if rng.random() < 0.5] or [rng.choice(steps)],
+        "distortion": {"xcenter": columns / 2, "ycenter": rows / 3, "factors": [1, 0, 0.05 / columns**2]},
+        "beam_hardening": [1, 0.2],
+        "ring_method": "sorting",
+    }
+    every |= {"shifts_px": [[rng.gauss(0, 0.3), rng.gauss(0, 1)] for _ in angles]} if may_move else {}
+    recipe = scan.recipe | {name: value for name, value in every.items() if rng.random() < 0.35}
+    if not (may_move and rows >= 7 and angles == sorted(angles) and rng.random() < 0.5):
+        return replace(scan, recipe=recipe)
+    recipe = {name: value for name, value in recipe.items() if name != "tilt_deg" and (name != "bin" or rows > 7)}
+    recipe["helical_rows_per_turn"] = rng.choice([-1, 1]) * rng.uniform(0.3, 1.2) * rows
+    return replace(scan, angles_deg=[3 * angle for angle in angles], searched=False, recipe=recipe)
 
 
 def _corrections(scan: Scan, rng: random.Random, may_resample: bool) -> dict[str, Any]:

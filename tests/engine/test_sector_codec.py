@@ -16,6 +16,7 @@ from slicefarm.engine.sectors import codec
 from slicefarm.model.records import digest_of
 
 [GOLDEN] = (Path(__file__).parents[1] / "blobs/golden/unrounded-sectors").iterdir()
+STREAKS_DIGEST = "5ba70bb9b5d17508baa0dcb27828df56"
 EACH_SET = pytest.mark.parametrize("instruction_set", instruction_sets())
 
 
@@ -35,6 +36,19 @@ def decoded(sectors, closing, instruction_set=""):
 def test_every_bit_of_the_golden_slice_is_the_same_on_every_cpu(instruction_set):
     image = decoded(*golden(), instruction_set)
     assert GOLDEN.name.endswith(digest_of(npy_header(image.shape), image.data))
+
+
+def with_streaks(closing):
+    gains = np.frombuffer(closing.rings.gains, "<f4")
+    bands = [(gains * (np.arange(len(gains)) > first)).tobytes() for first in (len(gains) // 2, len(gains) * 3 // 4)]
+    return replace(closing, rings=replace(closing.rings, streaks=codec.Streaks(301.5, 5000, bands)))
+
+
+@EACH_SET
+def test_so_is_every_bit_of_its_streaks(instruction_set):
+    sectors, closing = golden()
+    image = decoded(sectors, with_streaks(closing), instruction_set)
+    assert not np.array_equal(image, decoded(sectors, closing)) and digest_of(image.data) == STREAKS_DIGEST
 
 
 @EACH_SET
@@ -69,8 +83,10 @@ def test_cells_that_are_too_large_for_their_step_show_in_the_change():
 
 
 @EACH_SET
-def test_altered_fields_give_a_picture_or_an_error(instruction_set):
+@pytest.mark.parametrize("has_streaks", [False, True])
+def test_altered_fields_give_a_picture_or_an_error(instruction_set, has_streaks):
     (sectors, closing), rng, pictures = golden(), np.random.default_rng(0), 0
+    closing = with_streaks(closing) if has_streaks else closing
 
     def altered(record):
         value = getattr(record, name := str(rng.choice(record.__struct_fields__)))
@@ -78,8 +94,10 @@ def test_altered_fields_give_a_picture_or_an_error(instruction_set):
             value = value or bytes(64)
             value = bytearray(value)[: rng.choice([len(value), len(value), max(1, len(value) - 4), 2])]
             value[rng.integers(len(value))] = rng.integers(256)
-        elif isinstance(value, codec.Rings):
+        elif isinstance(value, codec.Rings | codec.Streaks):
             value = altered(value)
+        elif name in ("streaks", "gains"):
+            value = value and [value[0][:-4], *value]
         else:
             value = type(value)(rng.choice([0, -1, 7, 128, 1e9 if isinstance(value, int) else np.nan]))
         return replace(record, **{name: value})

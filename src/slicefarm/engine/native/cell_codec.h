@@ -101,16 +101,11 @@ TARGET static void decode_strip(const Decoding *task, int index, Point *strip) {
         *each = sector;
     }
     if (!task->rings.table || across < 0) return;
-    for (int down = 0; down < radius && across * across + down * down < radius * radius; down += PATCH)
-        for (int group = 0; group < GROUPS; group++) {
-            Radial lines[PATCH + 1];
-            look_up(&task->rings, size, across + group * LANES, down, lines);
-            Point *below = strip + group * size + down, *above = strip + (group + 1) * size - down - 1;
-            for (int at = 0; at < PATCH; at++, below++, above--) {
-                const Point own = predicted(&task->rings, lines + at, 1), other = predicted(&task->rings, lines + at + 1, -1);
-                below->re += own.re, below->im += own.im, above->re += other.re, above->im += other.im;
-            }
-        }
+    for (int down = 0; down < radius && across * across + down * down < radius * radius; down += PATCH) {
+        const Streaks *streaks = streaks_in(&task->rings, size, across, down);
+        add_term(&task->rings, NULL, size, across, down, strip);
+        if (streaks) add_term(&task->rings, streaks, size, across, down, strip);
+    }
 }
 
 TARGET static void decode(const Decoding *task, float *slice, void *workspace) {

@@ -124,7 +124,7 @@ TARGET static void write_patches(const Flattening *task, const float *flat, Tile
         if (!task->steps) memcpy(cells + place * PATCH_FLOATS, patch, PATCH_FLOATS * sizeof *patch);
         if (!task->steps || !task->steps[row]) continue;
         Rings less = task->less;
-        if (less.table) less.table += row * table_floats(size), subtract_rings(&less, size, corner.across, corner.down, patch);
+        if (less.table) less.table += row * less.floats, subtract_rings(&less, size, corner.across, corner.down, patch);
         task->squares[(task->patches + place) * task->rows + row] =
             encode_patch(patch, task->steps[row], room_for(task->patches, task->widths + row * task->patches, cells), place);
     }

@@ -88,7 +88,14 @@ typedef struct {
 typedef struct {
     const float *table; /* (radius * FINE, line, 2), or NULL. */
     const Arc *arcs, *end;
+    size_t floats; /* From one row's table to the next. `Streaks` may lie between them. */
 } Rings;
+
+/* What even rays add to that: the same arcs, times a cosine that goes round once from each ray to the next. */
+typedef struct {
+    float rays, radius; /* In half a turn, and where the table's zeros end. */
+    float table[];
+} Streaks;
 
 typedef struct {
     Sheet sheet;

@@ -56,8 +56,10 @@ static ptrdiff_t count_patches(const Py_buffer *runs, int size) {
 
 static bool describe_rings(const Py_buffer *table, const Py_buffer *arcs, int size, int rows, Rings *rings) {
     const size_t count = count_of(arcs, sizeof(Arc));
-    *rings = (Rings){count ? table->buf : NULL, arcs->buf, (const Arc *)arcs->buf + count};
-    return require(!count || (size >= LEAST_GRID && holds_floats(table, rows * table_floats(size)) && holds(arcs, count, sizeof(Arc))),
+    const size_t with_streaks = 2 * table_floats(size) + sizeof(Streaks) / sizeof(float);
+    const size_t floats = holds_floats(table, rows * with_streaks) ? with_streaks : table_floats(size);
+    *rings = (Rings){count ? table->buf : NULL, arcs->buf, (const Arc *)arcs->buf + count, floats};
+    return require(!count || (size >= LEAST_GRID && holds_floats(table, rows * floats) && holds(arcs, count, sizeof(Arc))),
                    "The rings' table and arcs must fit the grid");
 }
 

@@ -25,7 +25,7 @@ _DECODER_SHARE = 0.005
 """Of late lines, from interpolating their spectra."""
 _RIPPLE, _EDGE_SAMPLES = 0.5, 32
 """A sharp edge leaks about this share of one sample's energy into the circle. That is a mean of so many."""
-_WALL = 1.25
+_WALL = _STREAKS = 1.25
 PAIRS = 32
 _WRAPPED, _OUTSIDE_CORE = 0.29, 0.05
 _OWN, _OF_THE_BULK = 1e-6, 0.1
@@ -65,6 +65,20 @@ def are_faint(plan: Plan, spectra: np.ndarray, noise: np.ndarray, radius: float)
     outside_core, edge = budget.total(energies[core_samples(plan.samples) - 1 :]), int(radius / plan.step_cells)
     ripple = _RIPPLE * sum(energies[edge:][:_EDGE_SAMPLES]) / _EDGE_SAMPLES
     return np.asarray(np.sqrt(_DECODER_SHARE**2 * outside_core + ripple) <= _RESIDUAL_SHARE * noise[0])
+
+
+def of_streaks(plan: Plan, spectra: np.ndarray, missed: np.ndarray) -> np.ndarray:
+    """If the decoder misses so much of two late lines, as in `Comb`. Their lowest frequencies are coded."""
+    steady, changing = (budget.energies(plan, line, line, 1) for line in spectra[:, None])
+    energies = steady * missed[0, :, None] + changing * missed[1, :, None]
+    energies[: core_samples(plan.samples)] = 0
+    binned = binned_power(np.arange(plan.samples) * (plan.step_cells / plan.cells))[:, None]
+    return _STREAKS * np.sqrt([budget.total(energies), budget.total(energies * binned)])
+
+
+def can_go_uncoded(streaks: np.ndarray, errors: np.ndarray, noise: np.ndarray) -> np.ndarray:
+    """Whether these change a slice by no more than rounding them would."""
+    return np.asarray((streaks[0] <= residual_changes(errors, noise)[1]) & (streaks[1] <= _RESIDUAL_SHARE * noise[1]))
 
 
 def are_within(errors: np.ndarray, noise: np.ndarray, is_followed: bool) -> np.ndarray:

@@ -41,6 +41,15 @@ class Sector(msgspec.Struct, frozen=True, array_like=True, tag=0):
     lows: memoryview
 
 
+class Streaks(msgspec.Struct, frozen=True, array_like=True):
+    """As in native/sectors.h. The lines are cut into bands that overlap, and each has its own gains."""
+
+    rays: float
+    spacing: float
+    """Between the bands' peaks, in the square of the distance from the centre."""
+    gains: list[bytes]
+
+
 class Rings(msgspec.Struct, frozen=True, array_like=True):
     """Two lines of p, which are added to every projection in amounts that change slowly with its direction."""
 
@@ -49,12 +58,23 @@ class Rings(msgspec.Struct, frozen=True, array_like=True):
     """Between neighbouring columns, as float16. The centre is in their coordinates."""
     gains: bytes
     arcs: bytes
+    streaks: Streaks | None = None
 
     def table(self, size: int, instruction_set: str) -> NDArray[np.float32]:
-        table = np.empty((size // 2 + 1) * FINE * 4, np.float32)
-        lines = np.frombuffer(self.differences, "<f2").astype(np.float32)
-        _native.tabulate_rings(instruction_set, _twiddles(size), lines, self.center, self.gains, table)
-        return table
+        def tabulated(lines: np.ndarray, gains: bytes) -> NDArray[np.float32]:
+            table = np.empty((size // 2 + 1) * FINE * 4, np.float32)
+            _native.tabulate_rings(
+                instruction_set, _twiddles(size), lines.astype(np.float32), self.center, gains, table
+            )
+            return table
+
+        table = tabulated(lines := np.frombuffer(self.differences, "<f2"), self.gains)
+        if not (streaks := self.streaks):
+            return table
+        places = np.tile(np.square(np.arange(len(lines) // 2) - self.center), 2) / max(1, streaks.spacing)
+        bands = (tabulated(lines * (1 - abs(places - k)).clip(0), gains) for k, gains in enumerate(streaks.gains))
+        radius = np.argmax((total := sum(bands, np.zeros_like(table))) != 0) // (FINE * 4) - 1
+        return np.concatenate([table, np.array([streaks.rays, max(0, radius)], np.float32), total])
 
 
 class Closing(msgspec.Struct, frozen=True, array_like=True, tag=1):

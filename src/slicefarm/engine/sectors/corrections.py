@@ -4,6 +4,7 @@ import functools
 from collections.abc import Iterator, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.full_turn import View
@@ -18,13 +19,17 @@ from slicefarm.engine.sectors.course import Course
 from slicefarm.engine.sectors.rings import arcs_of, rings_of, seams_of, streaks_from
 from slicefarm.engine.sectors.schedule import Schedule, schedule_beyond, schedule_near
 from slicefarm.engine.sectors.sheet import Mix
+from slicefarm.engine.sectors.streaks import Comb, comb_of
 from slicefarm.engine.sectors.wobble import Wobble
 from slicefarm.engine.summing import LateLines
 from slicefarm.engine.threads import Threads
+from slicefarm.model.engines import AsIn10
 from slicefarm.model.noise import follows_noise
 from slicefarm.model.scan import ScanSettings
 
 _GROUPS_AT_ONCE = 16
+_SEAMS_CODED, _STREAKS_CODED, _ALL_CODED = range(3)
+"""How much of a row's late lines is coded, and not left to the decoder. The first is usual, and by far the quickest."""
 
 
 class Corrections:
@@ -114,12 +119,19 @@ class Corrections:
         shared = lines * tables[1]
         rings = [rings_of(shared[:, k], center, plan, self._settings, arcs) for k, center in enumerate(centers)]
 
-        is_usual = self._good[:, sums].all(axis=0) & bounds.are_faint(plan, spectra, noise, streaks_from(plan))
-        is_usual &= ~self._wobbles[sums]
-        for usual in (True, False):
-            rows = {row: rings[row] for row in np.flatnonzero((is_usual == usual) & ~hopeless).tolist()}
-            changes = bounds.residual_changes(errors, noise)
-            for schedule, change in zip(self._schedules(bundle, usual), changes, strict=True) if rows else ():
+        is_usual = self._good[:, sums].all(axis=0) & ~self._wobbles[sums]
+        ways = np.where(
+            is_usual & bounds.are_faint(plan, spectra, noise, streaks_from(plan)), _STREAKS_CODED, _ALL_CODED
+        )
+        if comb := self._comb:
+            is_usual &= bounds.can_go_uncoded(bounds.of_streaks(plan, spectra, comb.missed), errors, noise)
+            ways[is_usual & bounds.are_faint(plan, spectra, noise, plan.cells)] = _SEAMS_CODED
+            rings = [replace(it, streaks=comb.streaks) if ways[k] == _SEAMS_CODED else it for k, it in enumerate(rings)]
+        for way in np.unique(ways[~hopeless]).tolist():
+            rows = {row: rings[row] for row in np.flatnonzero((ways == way) & ~hopeless).tolist()}
+            for schedule, change in zip(
+                self._schedules(bundle, way), bounds.residual_changes(errors, noise), strict=True
+            ):
                 if schedule.patches:
                     bundle.code_residual(schedule, mixes, rows, change)
         return rings
@@ -128,9 +140,15 @@ class Corrections:
         """They are shared, so the tail then need not wait for them."""
         _ = bundle.core_schedule, self._flat_plan
         if self._settings.remove_rings or self._settings.closing_flats:
-            self._schedules(bundle, usual=True)
+            self._schedules(bundle, _SEAMS_CODED if self._comb else _STREAKS_CODED)
         if self._wobble:
-            self._schedules(bundle, usual=False)
+            self._schedules(bundle, _ALL_CODED)
+
+    @property
+    def _comb(self) -> Comb | None:
+        """The rings' formula cannot follow a sharp filter's cut at the grid's rim."""
+        has_one = seams_of(self._plan) and not (self._settings.sharp or isinstance(self._settings, AsIn10))
+        return comb_of(self._plan, self._settings.filter) if has_one else None
 
     @property
     def _plan(self) -> Plan:
@@ -141,15 +159,12 @@ class Corrections:
         plan = self._plan
         return plan_for(plan.columns, plan.slice_columns, (0.0,) * 2 * bounds.PAIRS, plan.one_sided, 1.0)
 
-    def _schedules(self, bundle: Bundle, usual: bool) -> tuple[Schedule, Schedule]:
-        """For what the rings miss. Usually that is only near the origin, along a few rays, and the finest streaks.
-
-        Their formula cannot follow a sharp filter's cut at the grid's rim.
-        """
-        usual &= not self._settings.sharp
-        plan, reach, seams = self._plan, bundle.narrow.reach, seams_of(self._plan) if usual else ()
+    def _schedules(self, bundle: Bundle, way: int) -> tuple[Schedule, Schedule]:
+        """For what the decoder misses: near the origin and along a few rays, and beyond some radius."""
+        plan, reach = self._plan, bundle.narrow.reach
+        seams = () if way == _ALL_CODED or self._settings.sharp else seams_of(plan)
         disc = core_samples(plan.samples) * plan.step_cells + bundle.flattening.reach
-        radius = max(disc, streaks_from(plan)) if seams else disc
+        radius = max(disc, plan.cells if way == _SEAMS_CODED else streaks_from(plan)) if seams else disc
         return schedule_near(plan, reach, seams, disc, radius), schedule_beyond(plan, reach, radius)
 
     def _mixes(self, late: LateLines, sums: slice, tables: Tables, start: int, end: int) -> Iterator[Mix]:

@@ -28,7 +28,7 @@ def rings_of(lines: np.ndarray, center: float, plan: Plan, settings: ScanSetting
     differences = np.diff(lines).astype("<f2")
     if not isinstance(settings, AsIn10):  # Beyond the grid they would wrap round, and draw rings inside the circle.
         differences[:, np.abs(np.arange(differences.shape[1]) + 0.5 - center) > plan.cells / 2] = 0
-    return Rings(center - 0.5, differences.tobytes(), _gains(plan, settings.filter, settings.sharp), arcs)
+    return Rings(center - 0.5, differences.tobytes(), gains_of(plan, settings.filter, settings.sharp), arcs)
 
 
 @shared
@@ -77,6 +77,11 @@ def _breaks(plan: Plan) -> np.ndarray:
     return np.flatnonzero((np.abs(np.diff(_directions_deg(plan))) > _JUMP_DEG) | (np.diff(plan.sides) != 0))
 
 
+def stretches_of(plan: Plan) -> list[np.ndarray]:
+    """The directions of each smooth one, in degrees."""
+    return np.split(_directions_deg(plan), _breaks(plan) + 1)
+
+
 def arcs_of(plan: Plan, shares: np.ndarray) -> bytes:
     """One for each smooth stretch of the angles. `shares` are the projections' amounts of the changing line."""
     degrees, stretches, arcs = _directions_deg(plan), np.split(np.arange(len(shares)), _breaks(plan) + 1), []
@@ -95,7 +100,7 @@ def arcs_of(plan: Plan, shares: np.ndarray) -> bytes:
 
 
 @shared
-def _gains(plan: Plan, name: FilterName, sharp: bool) -> bytes:
+def gains_of(plan: Plan, name: FilterName, sharp: bool) -> bytes:
     """Dense rays cancel the ramp. What is left is the filter's window, and undoing the differences."""
     cells = np.maximum(np.arange(plan.cells // 2 // KNOT_CELLS + 2) * KNOT_CELLS, 1)
     frequency = np.minimum(cells / plan.cells, 0.5)

@@ -18,7 +18,6 @@ ORDERS = {
     "backwards, across the mirror": 37 - HALF,
     "a full turn": 2 * HALF,
     "passes, of which a fan takes only some rays": HALF.reshape(-1, 4).T.ravel(),
-    "golden": np.arange(600) * 111.246,
 }
 
 

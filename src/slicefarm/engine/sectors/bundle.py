@@ -212,7 +212,7 @@ class Bundle:
             sheets[-1].spread(
                 Mix(), self._kept[:summed][..., row, None].copy(), self._inside_core(shift), course.native
             )
-        return [cells for sheet in sheets if (cells := sheet.peek(0)).runs]
+        return [cells for sheet in sheets if (cells := sheet.peek()).runs]
 
     def _inside_core(self, shift: float) -> np.ndarray:
         plan, numbers = self._plan, np.arange(core_samples(self._plan.samples))

@@ -137,9 +137,9 @@ class Sheet:
         one._pool = pool[:, row :: self._rows].copy()
         return one
 
-    def peek(self, row: int) -> Cells:
-        """All that is open of one row."""
-        floats, _, results = self._flattened(runs := self.stages[0].open_runs, range(row, row + 1), NONE, (NONE, b""))
+    def peek(self) -> Cells:
+        """All that is open, once it is `alone`."""
+        floats, _, results = self._flattened(runs := self.stages[0].open_runs, range(1), NONE, (NONE, b""))
         return Cells(floats, runs, self._side, results[0][3])
 
     def _read(self, filed: FiledArray, wanted: np.ndarray | bool = True) -> tuple[np.ndarray, np.ndarray, np.ndarray]:

@@ -26,7 +26,7 @@ from slicefarm.engine.sectors.codec import Rings
 from slicefarm.engine.sectors.core import Merger, in_core, merger_for
 from slicefarm.engine.sectors.core import core_samples as core_samples
 from slicefarm.engine.sectors.course import Course
-from slicefarm.engine.sectors.fans import LIKE_A_SHIFT, NO_FAN, Fan, fan_room, fan_taps, suit_fans
+from slicefarm.engine.sectors.fans import LIKE_A_SHIFT, NO_FAN, Fan, fan_taps, suit_fans
 from slicefarm.engine.sectors.flattening import Flattening, flattening_for, narrow_flattening
 from slicefarm.engine.sectors.rings import thinning
 from slicefarm.engine.sectors.schedule import Schedule, schedule_within
@@ -94,10 +94,8 @@ class Bundle:
         self.budget = Budget(course, self._rows, patches, settings)
         shape = len(plan.sides), core_samples(plan.samples) if shifts else INNER_SAMPLES, 2, self._rows
         self._kept = threads.memory.filed(shape) or threads.memory.lasting(int(np.prod(shape))).reshape(shape)
-        self._is_reopened, self._fan = False, NO_FAN
-        """Its latest rays wait there for the rest of their fan."""
-        if in_fans:
-            self._fan = Fan(0, np.empty((0, plan.samples, 2, self._rows), np.float32), _outside_core(plan))
+        self._is_reopened = False
+        self._fan = Fan.before_any(_outside_core(plan), self._rows, threads) if in_fans else NO_FAN
         self._steps = np.zeros(self._rows)
         self.sectors: list[list[KeptSector]] = [[] for _ in range(self._rows)]
         self.closing = threading.Lock()
@@ -120,15 +118,14 @@ class Bundle:
         course = self._plan if self._is_reopened else self._course
         kept = self._kept[angles := slice(lines.first_angle, lines.first_angle + len(lines.frames))]
         outside = _outside_core(self._plan) if self._shifts else NONE
-        fan, rays = self._fan, course.rays[angles.start - len(self._fan.spectra) : angles.stop]
-        room = NONE if fan is NO_FAN else fan_room(fan, threads, most // samples)
+        fan, rays = self._fan, course.rays[angles.start - len(self._fan.angles) : angles.stop]
         with contextlib.ExitStack() as stack:
             sheets = tuple(stack.enter_context(sheet.taking(rays, course.native)) for sheet in self._sheets)
             stripes = parts, totals, self.sums.start, totals.shape[1]
-            fans = fan_taps() if room.size else NONE, room, fan.first_angle
+            fans = NONE if fan is NO_FAN else fan_taps(), fan.room, fan.angles.start
             bundle = sheets, outside, kept, self._is_reopened, *stripes, *fans
             readings = lines.add_to(scratch, threads, course.native, self.tables, True, bundle)
-        self._fan = fan.left_in(room, angles.stop) if room.size else fan
+        self._fan = fan if fan is NO_FAN else fan.up_to(angles.stop)
         self._kept[angles] = kept  # From a file, it is a copy.
         return readings
 

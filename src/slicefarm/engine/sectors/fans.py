@@ -19,6 +19,7 @@ from slicefarm.model.scan import ScanSettings
 
 FAN, _TAPS, _PHASES, _LANES = 16, 12, 128, 16
 """As in native/sectors.h."""
+_MOST_AT_ONCE = 4
 _FARTHEST, _SHAPE = 0.53, 8.9
 """Within this share of the slice's width from the axis, the taps are right to 6e-5."""
 LIKE_A_SHIFT = 0.005
@@ -26,40 +27,40 @@ LIKE_A_SHIFT = 0.005
 
 
 class Fan(NamedTuple):
-    """Rays that are resampled, and not yet spread."""
+    """The rays that are resampled, and not yet spread."""
 
-    first_angle: int
-    spectra: np.ndarray
-    """(ray, sample, 2, row)"""
+    room: np.ndarray
+    """(ray, sample, 2, row), for some whole fans. Each ray has its place by its number."""
     factors: np.ndarray
+    angles: range = range(0)
+
+    @classmethod
+    def before_any(cls, factors: np.ndarray, rows: int, threads: Threads) -> "Fan":
+        shape = FAN * min(threads.count, _MOST_AT_ONCE), len(factors), 2, rows
+        return cls(threads.memory.lasting(math.prod(shape)).reshape(shape), factors)
+
+    @property
+    def spectra(self) -> np.ndarray:
+        return self.room[self.angles.start % len(self.room) :][: len(self.angles)]
 
     def alone(self, row: int) -> "Fan":
-        return self._replace(spectra=self.spectra[..., row : row + 1].copy())
+        return self._replace(room=self.room[..., row : row + 1].copy())
+
+    def up_to(self, end_angle: int) -> "Fan":
+        """Once these rays have been added. Whole fans are spread at once."""
+        return self._replace(angles=range(max(self.angles.start, end_angle - end_angle % FAN), end_angle))
 
     def spent(self) -> "Fan":
-        return Fan(self.first_angle + len(self.spectra), self.spectra[:0].copy(), self.factors)
-
-    def left_in(self, room: np.ndarray, end_angle: int) -> "Fan":
-        """Once the rays up to this one have passed through the room."""
-        first = max(self.first_angle, end_angle - end_angle % FAN)
-        return Fan(first, room[first % len(room) :][: end_angle - first].copy(), self.factors)
+        return self._replace(angles=range(self.angles.stop, self.angles.stop))
 
 
-NO_FAN = Fan(0, NONE, NONE)
+NO_FAN = Fan(NONE, NONE)
 
 
 def suit_fans(plan: Plan, settings: ScanSettings, center: float) -> bool:
     """Whether lines about this centre can be resampled, and have neighbours. A sharp filter's spectrum does not fade out."""
     is_near = max(center, plan.columns - center) <= _FARTHEST * plan.slice_columns
     return is_near and plan.is_in_order and not (settings.sharp or isinstance(settings, AsIn10))
-
-
-def fan_room(fan: Fan, threads: Threads, rays: int) -> np.ndarray:
-    """For at least so many. Each has its place by its number, and those that wait are in theirs."""
-    shape = FAN * math.ceil(max(1, rays) / FAN), *fan.spectra.shape[1:]
-    room = threads.memory.empty(math.prod(shape)).reshape(shape)
-    room[fan.first_angle % len(room) :][: len(fan.spectra)] = fan.spectra
-    return room
 
 
 @functools.cache

@@ -104,10 +104,10 @@ class Sheet:
 
     def spread_fan(self, fan: Fan, rays: np.ndarray, plan: "_native.Plan") -> None:
         """`rays` are those of the plan."""
-        if angles := len(fan.spectra):
-            with self.taking(rays[fan.first_angle :][:angles], plan) as fields:
+        if angles := fan.angles:
+            with self.taking(rays[angles.start : angles.stop], plan) as fields:
                 given = NONE, fan.spectra, fan.factors, NONE, NONE, 1, True
-                _native.spread_sheet(fields, fan.first_angle, angles, fan.spectra.shape[1], *given)
+                _native.spread_sheet(fields, angles.start, len(angles), len(fan.factors), *given)
 
     def cut(self, steps: np.ndarray, less: tuple[np.ndarray, bytes] = (NONE, b"")) -> Cut:
         """Codes what this stage's rays have finished, and goes on to the next. A row with a step of 0 is left out.

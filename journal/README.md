@@ -113,6 +113,7 @@ describe it as it is.
 - [pending-frames](pending-frames.md): Why workers hear of the last frames before their records, and stores push no bands.
 - [cores-of-a-worker](cores-of-a-worker.md): One core for each 16 rows, in processes and not threads, and what page faults and the interpreter cost a worker.
 - [closing-and-cores](closing-and-cores.md): The roofline of a slice in sectors, a cheaper closing, even shares for a worker's cores, and awaited rows that close alone.
+- [fans](fans.md): Spreading neighbouring rays together, closing with fewer rays, and the whole scan on one server.
 - [sums-in-files](sums-in-files.md): Adding a scan as it comes when its sums are ten times the workers' memory.
 - [layers](layers.md): Sending most of each slice before the scan ends, and workers in the tier.
 - [crowding](crowding.md): Slow stores, windows that did not bind, and a second cut that lost.

@@ -77,4 +77,4 @@ The later commit has default rounding and all other changes up to it. It also ha
 | Stores' core-seconds | 307, 233, 232 | 227, 193, 193 | 130 |
 
 **Adding is behind by 6 s when the scan ends.** The code suggests a cause besides the CPU, which was not measured. Seats are even over all of a worker's tasks, but not within one: 128 rows are 8 bundles on 6 cores.
-A worker that is behind has two chunks under way, both of its first task, so four of its cores would idle for half of the time. Handing out chunks until every seat has work should mend that.
+A worker that is behind has two chunks under way, both of its first task, so four of its cores would idle for half of the time. Handing out chunks until every seat has work should mend that. [It has since been built](fans.md#one-server).

@@ -58,7 +58,7 @@ NO_FAN = Fan(NONE, NONE)
 
 
 def suit_fans(plan: Plan, settings: ScanSettings, center: float) -> bool:
-    """Whether lines about this centre can be resampled, and have neighbours. A sharp filter's spectrum does not fade out."""
+    """Whether lines about this centre can be resampled, and have neighbours. A sharp spectrum does not fade out."""
     is_near = max(center, plan.columns - center) <= _FARTHEST * plan.slice_columns
     return is_near and plan.is_in_order and not (settings.sharp or isinstance(settings, AsIn10))
 

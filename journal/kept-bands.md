@@ -69,6 +69,8 @@ These are the leader's real decisions for 64 modelled workers, with 16 to 48 kep
 
 The rounds took the leader 0.01 s each in all three, so leasing all at once had bought nothing that lasts. At 1e-4 the link is the limit, at 8.7 s, and none of this matters.
 
+Two like workers have nothing to even out. On an overloaded machine their re-run took 7.1, 13.2 and 9.7 s before, and 13.8, 15.1 and 8.0 after, which follows the load. So **only the model shows this gain**.
+
 **5 s is not expected at full size.** On one core, 1, 2, 4, 8 and 16 rows take 0.27, 0.43, 0.73, 1.1 and 1.9 s to add, and 0.05 s each to close. Small bundles fill the link early, but cost more, and the link takes 3.9 s for all.
 
 | Bundles of a core, derived | On quick cores, s | On cores that take 1.4 times as long |

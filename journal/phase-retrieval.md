@@ -138,6 +138,21 @@ The last change needs rounding by the noise, whose bound for binned slices is wi
 The filter now gathers each frequency a few steps ahead of its sums, and takes its mirror along. With the same bytes, a frame of 66 rows went from 650 µs to 505 with AVX-512, and from 570 to 505 with AVX2.
 Bands of 118 and 174 rows gained 2 to 14%, since they wait for memory.
 
+These are single runs of a 16th of the scan, on a machine with two to three times as much work as cores. They do not show the backups, and **nothing here has run at full size or on one server**.
+
+```sh
+python -m benchmarks.tail --data-in /dev/shm --rows 128 --columns 2048 --angles 3000 --workers 4 --worker-cores 2 --stores 2 --reserve-mb 800 \
+    --link-mb-s 62.5 --tls --deadline-s 600 --ordinary --off-middle 20 --paganin 55
+```
+
+| Tail and first look, s | Before | After |
+|---|---|---|
+| Rounding by the noise | 4.8, 2.0; 5.6, 2.5 | 3.0, 1.2 |
+| At 1e-4, in turn | 5.3, 2.2 | 8.1, 2.8. An idle worker ended its sums last, so it probably had a backup |
+| At 1e-4, side by side under more load | 8.0, 3.6 | 7.6, 2.5 |
+
+Most made-up samples of two rows wobble once the beam drifts by under 1%, so **the wobble's 2 s for a bundle are the next thing to cut**.
+
 ### Folding the kernel's tail
 
 The weights came down to zero at the margin's end, and all were scaled to make up for that. So the nearest rows stood in for the farthest. Now the tail is folded back onto the outer rows, which are most like them.

@@ -108,6 +108,7 @@ describe it as it is.
 - [sectors-at-full-size](sectors-at-full-size.md): Whether the scaled tails hold on 64 machines.
 - [where-the-time-goes](where-the-time-goes.md): Each step of each recipe on 64 workers, beside its limit, and why the last ones were last.
 - [one-sum](one-sum.md): Half acquisitions in sectors, no more layers, and an earlier centre.
+- [drawn-streaks](drawn-streaks.md): The decoder draws what few angles make of late lines.
 - [ten-gigabytes](ten-gigabytes.md): How near separate machines come to a facility at 10 GB/s.
 - [last-frame](last-frame.md): What an ordinary scan waited for after its last frame, and what the link leaves as the floor.
 - [pending-frames](pending-frames.md): Why workers hear of the last frames before their records, and stores push no bands.

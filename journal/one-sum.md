@@ -37,7 +37,7 @@ On all 2,048 rows the search's CPU fell from 0.22 s to 0.12 for half a turn, fro
 
 **An ordinary half acquisition still misses its 7 s.** With 1,500 directions for 3,696 columns, the late lines leave streaks in three quarters of the spectrum.
 Those are 3.6 MB of a slice's 12.5, and are known only after the closing flats. Its other sectors cannot set out before its centre is found.
-So the link alone needs about 10 s, and whole pixels would need 11.5. Only a decoder that draws those streaks itself, or rings that are known earlier, would help.
+So the link alone needs about 10 s, and whole pixels would need 11.5. [The decoder has since learnt to draw those streaks](drawn-streaks.md).
 
 ## What lost
 

@@ -47,3 +47,31 @@ They began while the workers were catching up and the link had room, and went on
 
 - The judge takes only a last part to be left of each slice, once a scan has any early parts. Here most of every slice was left, so the link's time seemed about a quarter of what it was. Workers should report what is really unsent.
 - A verdict stands once any of its rows is backed up, so the rest are dealt out even after the link has filled.
+
+## What the logs then showed
+
+**The half acquisition's link was full for all of its 20 s**, with 9.3 MB a slice where its pixels take 6.7. Backups were a small part of that.
+
+| Cause | Change |
+|---|---|
+| Pixels were taken to be two thirds of a slice's sectors. Here they are half, so rows with little sent early went on as sectors | A worker goes by the size of its last slice that went as pixels |
+| Whenever no slice waited, the next four went as 13 MB of sectors each, to spare their packing | Only if the further bytes fit the window |
+| Early sectors went to the rows furthest behind, so all had a few and none gained | The same rows are kept up to date first |
+
+On a 64th those three took the tail from 18.2 s to 16.6, in one run each on busy cores.
+
+The first guess above was wrong. The judge's share of a slice was too small, but its slice was three times too large, so it had 5.6 MB. Workers now report what their slices really take all the same.
+Its estimates were biased in two other ways. A worker never counted as quicker than `Speed` says, which is 2.5 to 9 times too slow for closing. And the wait for a bundle's corrections counted as the time of one slice.
+So a worker that is closing is now judged only by its own record, and may be about to return a whole bundle.
+
+The stage got bundles, and 16 workers, of which every sixth slows down just before the last frame. These are an ordinary scan's tail and the share of its adding that was repeated:
+
+| They slow down | Before | After |
+|---|---|---|
+| Twofold | 2.2 s, 4.0% | 2.2 s, 1.9% |
+| Threefold | 3.1 s, 8.7% | 3.1 s, 6.8% |
+| Fivefold | 4.0 s, 14.2% | 4.0 s, 12.9% |
+| Tenfold | 5.0 s, 17.9% | 5.0 s, 17.9% |
+
+**That spares work and no time.** In the three ordinary scans at full size that had backups, the workers that they stood in for ran at a third of the usual speed, and ended within 0.1 s of their backups.
+So the backups were not what made those tails long. The stage did not show the 50 backups of the golden scan at full size, before or after.

@@ -45,9 +45,9 @@ class Meeting:
         async with contextlib.AsyncExitStack() as stack:
             if self._layout.me == self._layout.observer:
                 routes = [
-                    web.post(f"/{self._run}/failure", self._hear_failure),
-                    web.post(f"/{self._run}/announcement", self._tell),
-                    web.post("/{run}/{stage}/{host}", self._arrive),
+                    web.post(f"/runs/{self._run}/failure", self._hear_failure),
+                    web.post(f"/runs/{self._run}/announcement", self._tell),
+                    web.post("/runs/{run}/{stage}/{host}", self._arrive),
                 ]
                 await stack.enter_async_context(serving(self._place, self._keys, routes, 10**8))
                 stack.push_async_callback(asyncio.sleep, 1)  # The last answers are still on their way.
@@ -66,13 +66,13 @@ class Meeting:
                 with contextlib.suppress(Problem):
                     reason = f"{self._layout.me} gave up: {error}"
                     await call(
-                        session, f"{self._place.url}/{self._run}/failure", reason, type(None), _FAILURE_TIMEOUT_S
+                        session, f"{self._place.url}/runs/{self._run}/failure", reason, type(None), _FAILURE_TIMEOUT_S
                     )
             raise
 
     async def meet(self, stage: str, figures: object = None) -> float:
         """Returns, once every machine has come, the time at which the last did."""
-        url = f"{self._place.url}/{self._run}/{stage}/{self._layout.me}"
+        url = f"{self._place.url}/runs/{self._run}/{stage}/{self._layout.me}"
         # Once the observer has been met, its silence means that it has gone.
         timeout_s, deadline = _FAILURE_TIMEOUT_S if self._met else _TIMEOUT_S, math.inf
         async with open_session(self._token) as session:
@@ -95,7 +95,7 @@ class Meeting:
 
     async def hear(self) -> str:
         async with open_session(self._token) as session:
-            return await call(session, f"{self._place.url}/{self._run}/announcement", None, str, _TIMEOUT_S)
+            return await call(session, f"{self._place.url}/runs/{self._run}/announcement", None, str, _TIMEOUT_S)
 
     async def _tell(self, _: web.Request) -> web.Response:
         return message_response(await asyncio.shield(self.announcement))

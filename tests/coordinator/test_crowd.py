@@ -71,3 +71,22 @@ def test_between_rounds_only_the_rows_of_a_lost_worker_are_dealt():
     for _ in range(10):
         farm.time_passed(0.4, is_round=False)
     assert rounds == [pytest.approx(began_s + 2.8)]
+
+
+def test_in_a_crowd_a_new_scan_gets_its_rows_in_the_next_round():
+    stage = Stage(workers=1000, link_mb_s=1000)
+    stage.wait(0.2)
+    scan = stage.accept("g/a", kestrel())
+    assert not stage.farm.fleet.leases_by_scan()
+    stage.wait(0.1)
+    assert stage.farm.fleet.leases_by_scan()[scan.id]
+
+
+def test_a_crowds_forecast_is_made_once_for_all_polls_within_a_hold():
+    stage = Stage(workers=1000, link_mb_s=1000)
+    farm, scan, made = stage.farm, stage.accept("g/a", kestrel()), []
+    stage.wait(0.2)
+    farm.admission.time_left_s = lambda *_: made.append(None) or len(made)
+    assert [farm.statuses.of(scan).time_left_s for _ in range(3)] == [1, 1, 1]
+    stage.wait(1)
+    assert farm.statuses.of(scan).time_left_s == 2

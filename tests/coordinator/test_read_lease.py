@@ -4,6 +4,7 @@ import asyncio
 import types
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 from aiohttp.test_utils import make_mocked_request
 
@@ -50,7 +51,7 @@ async def leader(clock):
         except Problem as problem:
             return problem.status
 
-    return types.SimpleNamespace(status=status, term=term, ledger=ledger, scan=scan)
+    return types.SimpleNamespace(status=status, term=term, ledger=ledger, scan=scan, coordinator=coordinator)
 
 
 async def test_only_a_publication_that_has_landed_is_served_without_a_write(leader):
@@ -131,3 +132,20 @@ async def test_no_standby_takes_over_during_a_lease(leader, clock, monkeypatch, 
 
     await Standby(types.SimpleNamespace(transact=transact), "new", Mock()).win()
     assert not fence.holds_read_lease
+
+
+async def test_a_nodes_call_waits_for_a_late_write_and_is_refused_only_if_none_lands(leader, clock):
+    def call():
+        checks = msgspec.Raw(msgspec.msgpack.encode([]))
+        return asyncio.create_task(leader.coordinator._answer_node("worker", None, "/checks", checks))
+
+    clock.now_s += leadership.SILENCE_S
+    with pytest.raises(Problem, match="does not lead"):
+        await call()
+    waiting = call()
+    await asyncio.sleep(0)
+    writing = asyncio.create_task(leader.term.keep_writing())
+    try:
+        assert await waiting is None
+    finally:
+        writing.cancel()

@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import functools
+import time
 
 import aiohttp
 import msgspec
@@ -76,6 +77,16 @@ async def test_a_call_that_is_given_up_on_is_cancelled_at_the_peer_and_costs_no_
         await asyncio.wait_for(echo.cancelled.wait(), 30)
         assert await connection.call("/now", "next", str, 30) == "next"
         assert (raised.value.status, len(echo.transports)) == (503, 1)
+
+
+async def test_an_answer_that_came_while_the_caller_was_held_up_is_not_too_late():
+    async def answer_and_hold_up(*_):
+        time.sleep(0.3)
+        return "in time"
+
+    async with connection_to(functools.partial(serve_rpc, answer=answer_and_hold_up)) as connection:
+        await connection.call("/now", "", str, 30)
+        assert await connection.call("/now", "", str, 0.2) == "in time"
 
 
 async def test_a_call_that_is_never_answered_does_not_keep_an_idle_connection_open(monkeypatch):

@@ -278,6 +278,8 @@ class _Coordinator:
         require_call(caller, path)
         if path == GREETING:
             return self._config.membership.changes if self._is_prepared() and self._roll_caller.is_able() else None
+        if self._term and not self._term.fence.probably_leads:
+            await self._term.await_proof()
         if not (term := self._term) or not term.fence.probably_leads:
             self._appellant.callers.refused(caller, connection, zlib.crc32(message), time.monotonic())
             raise unavailable("This coordinator does not lead.")

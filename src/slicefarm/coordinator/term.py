@@ -55,6 +55,7 @@ _LEAST_WRITE_GAP_S = 0.003
 _GAP_S_A_POLL, _LONGEST_POLL_GAP_S = 0.01, 0.025
 """Polls and slices that come together are gathered, to share a write. A lone caller or another change never waits."""
 _SETTLE_S = 2.0
+_PROOF, _PROOF_S = "a write has landed", 0.6
 _LOADS_AT_ONCE = 8
 _BUILDS_AT_ONCE = 2
 """Each thread takes its turns at the interpreter from the event loop."""
@@ -143,6 +144,10 @@ class Term:
                 await self._next_write.wait()
         except TimeoutError:
             raise unavailable("This coordinator cannot prove that it still leads.") from None
+
+    async def await_proof(self) -> None:
+        """A busy leader's write may be late. If it refused its nodes meanwhile, their retries would keep it busy."""
+        await self.until(_PROOF, lambda: self.fence.probably_leads, _PROOF_S)
 
     def vouches_for(self, scan_id: str, rows: Collection[int]) -> bool:
         """Whether the ledger has these published slices, and no other coordinator can have deleted them."""
@@ -339,6 +344,7 @@ class Term:
             landed_at = await self.fence.commit(batch, self.farm.clocks.own_at(self.farm.unix_s))
             self._being_written = []
             written.set()
+            self._waiters.wake(_PROOF)
             self.read_clock()
             self.farm.writes_landed(flush, landed_at)
             for scan in flush.ending:

@@ -36,7 +36,7 @@ _NUMBER_BYTES = 8
 _SUMMONS = b"\xff" * _NUMBER_BYTES
 """No call has this number."""
 _MAX_CALL_BYTES, _USUAL_CALL_BYTES = 16_000_000, 500_000
-_OPEN_WITHIN_S = 2.0
+_OPEN_WITHIN_S, _READING_S = 2.0, 0.01
 _UNACKNOWLEDGED_MS = 1500
 """TCP doubles its wait after each loss, so a connection that outlived a partition would stay silent long after it."""
 _IDLE_S = 600.0
@@ -120,7 +120,7 @@ class RpcConnection:
         self.on_summons: Callable[[], None] = lambda: None
         self._unsent: dict[bytes, bytes] = {}
         """The calls that wait for the connection."""
-        self._waiting: dict[bytes, asyncio.Future[Bytes | Problem]] = {}
+        self._waiting: dict[bytes, asyncio.Future[Bytes | Problem | None]] = {}
         self._websocket: WebSocket | None = None
         self._carrier: asyncio.Task[None] | None = None
 
@@ -130,17 +130,18 @@ class RpcConnection:
             self._carrier = asyncio.create_task(self._carry())
         number = next(self._numbers).to_bytes(_NUMBER_BYTES)
         self._unsent[number] = _encode((path, message))
-        outcome = self._waiting[number] = asyncio.get_running_loop().create_future()
+        outcome = self._waiting[number] = (loop := asyncio.get_running_loop()).create_future()
         self._send_unsent()
+        timer, encoded = loop.call_later(timeout_s, self._time_out, number, loop.time() + timeout_s), None
         try:
-            async with asyncio.timeout(timeout_s):
-                encoded = await outcome
-        except TimeoutError as error:
-            raise no_answer(self._url, error) from error
+            encoded = await outcome
         finally:
+            timer.cancel()
             del self._waiting[number]
-            if not self._unsent.pop(number, None) and outcome.cancelled() and self._websocket:
+            if not self._unsent.pop(number, None) and encoded is None and self._websocket:
                 self._websocket.send(number)
+        if encoded is None:
+            raise no_answer(self._url, error := TimeoutError()) from error
         if isinstance(encoded, Problem):
             raise encoded
         if (reply := decode(encoded, _Reply)).refusal:
@@ -173,13 +174,20 @@ class RpcConnection:
             for number in self._waiting:
                 self._settle(number, type(cause)(cause.status, cause.code, cause.detail))
 
+    def _time_out(self, number: bytes, due_s: float) -> None:
+        """If this process was held up, the answer may have come in time, and be unread."""
+        if (loop := asyncio.get_running_loop()).time() > due_s + _READING_S:
+            loop.call_later(_READING_S, self._settle, number, None)
+        else:
+            self._settle(number, None)
+
     def _send_unsent(self) -> None:
         if self._websocket:
             for number, call in self._unsent.items():
                 self._websocket.send(number + call)
             self._unsent.clear()
 
-    def _settle(self, number: bytes, reply: Bytes | Problem) -> None:
+    def _settle(self, number: bytes, reply: Bytes | Problem | None) -> None:
         if number == _SUMMONS:
             self.on_summons()
         elif (outcome := self._waiting.get(number)) and not outcome.done():

@@ -27,6 +27,9 @@ from slicefarm.model.selection import numbers_of
 
 
 class ScanRecords(Queued):
+    _given: tuple[ScanSettings | None, Header | None] = None, None
+    """What `settings` last gave, and by which header. A round of scheduling asks several times for each lease."""
+
     def __init__(
         self,
         name: str,
@@ -53,12 +56,15 @@ class ScanRecords(Queued):
     @property
     def settings(self) -> ScanSettings:
         """As declared, but with a centre that was searched for and is in the ledger, and skipping frames of zeros."""
+        if self._given[0] is self._settings and self._given[1] is self.header and not self.blanks:
+            return self._settings
         if self.blanks and self._skipping != (len(self.blanks), self.header.engine):
             centered = with_found_center(self.acquired, self._settings.center)
             self._settings = skipping_blanks_as(self.header.engine, centered, self.blanks)
             self._skipping = len(self.blanks), self.header.engine
         # Its work is planned as its workers do it.
         self._settings = for_engine("" if self.header.ended else self.header.engine, self._settings)
+        self._given = self._settings, self.header
         return self._settings
 
     @property

@@ -24,6 +24,7 @@ from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.model.accounts import Used
 from slicefarm.model.engines import AsIn09, as_accepted, for_engine, is_earlier
 from slicefarm.model.errors import Problem, invalid, unavailable
+from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.records import Header
 from slicefarm.model.scan import ScanSettings
@@ -191,5 +192,6 @@ class Accepting:
         self._catalog.accounts.add(scan.name, Used(reruns=1) if scan.origin else Used(scans=1))
         text = f"Accepting scan {scan.name!r}, with the id {scan.id}."
         self._notes.add("scan_accepted", text, scan=scan.name, token=token)
-        if not scan.origin:  # A re-run gets no rows until it is settled.
+        # A re-run gets no rows until it is settled. In a crowd, one more round would hold up the leader for too long.
+        if not scan.origin and self._fleet.hold_s <= HEARTBEAT_S:
             self.grant()

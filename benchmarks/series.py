@@ -10,6 +10,7 @@ import asyncio
 import contextlib
 import functools
 import json
+import math
 import os
 import random
 import signal
@@ -238,7 +239,7 @@ def _spread(times_s: list[float]) -> dict[str, float]:
 
 
 async def _scan_beside(trial: Trial, cluster: Path, start_at: float) -> tuple[dict[str, float], list[str]]:
-    """The scans' tails, and the names of any with a wrong slice."""
+    """The scans' tails with the number of those that were refused, and the names of any with a wrong slice."""
     assert trial.scan_every_s
     source = SyntheticScan(settings := synthetic_settings(32, 128, 200, flats=4, darks=2, fps=100))
     frames = [
@@ -255,7 +256,12 @@ async def _scan_beside(trial: Trial, cluster: Path, start_at: float) -> tuple[di
 
     async def take(number: int, at: float) -> float:
         await asyncio.sleep(at - time.time())
-        await client.open(name := f"{trial.name}-scan-{number}", settings)
+        try:
+            await client.open(name := f"{trial.name}-scan-{number}", settings)
+        except Problem as problem:
+            if problem.status != 429:
+                raise
+            return math.nan
         await all_of(put(name, at + place / settings.fps, *each) for place, each in enumerate(frames))
         await client.wait(name)
         tail_s = time.time() - at - (len(frames) - 1) / settings.fps
@@ -265,7 +271,9 @@ async def _scan_beside(trial: Trial, cluster: Path, start_at: float) -> tuple[di
 
     async with AsyncClient.from_file(cluster) as client:
         starts = enumerate(start_at + np.arange(0, trial.seconds, trial.scan_every_s))
-        return _spread(await asyncio.gather(*(take(*each) for each in starts))), wrong
+        tails_s = await asyncio.gather(*(take(*each) for each in starts))
+    accepted = [tail_s for tail_s in tails_s if not math.isnan(tail_s)]
+    return _spread(accepted or [math.nan]) | {"refused": len(tails_s) - len(accepted)}, wrong
 
 
 async def _wrong_slices(client: AsyncClient, trial: Trial, frames: _Frames) -> list[str]:

@@ -74,7 +74,7 @@ def test_between_rounds_only_the_rows_of_a_lost_worker_are_dealt():
 
 
 def test_in_a_crowd_a_new_scan_gets_its_rows_in_the_next_round():
-    stage = Stage(workers=1000, link_mb_s=1000)
+    stage = Stage(workers=2000, link_mb_s=1000)
     stage.wait(0.2)
     scan = stage.accept("g/a", kestrel())
     assert not stage.farm.fleet.leases_by_scan()

@@ -8,9 +8,10 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from slicefarm.model.errors import Problem
-from slicefarm.net.calls import call, open_session
+from slicefarm.net.calls import call, open_session, pool_of
 from slicefarm.net.pool import Pool
 from slicefarm.net.server import message_response
+from tests.net.listener import Listener
 
 
 async def test_after_a_burst_steady_traffic_leaves_the_surplus_connections_idle():
@@ -58,3 +59,16 @@ async def test_an_answer_whose_end_is_not_seen_is_not_taken_for_a_short_one(rest
     async with await asyncio.start_server(answer, "127.0.0.1") as server, aclosing(Pool(lambda _: "")) as pool:
         with pytest.raises(Problem, match="no Content-Length"):
             await pool.request("GET", f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", "/")
+
+
+async def test_a_burst_that_dials_in_turn_shares_a_few_connections():
+    used = []
+
+    async def answer(request):
+        used.append(request.transport)
+        return message_response(None)
+
+    async with Listener(web.post("/", answer)) as server, open_session("token") as session:
+        pool_of(session).dialling = asyncio.Semaphore(2)
+        await asyncio.gather(*(call(session, server.url, None, type(None), 60) for _ in range(100)))
+    assert len(used) == 100 and len(set(used)) < 50

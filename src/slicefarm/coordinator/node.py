@@ -44,7 +44,7 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.roles import GREETING, Role, require_call
 from slicefarm.model.versions import APPEALS
 from slicefarm.net.bodies import MAX_JSON_BYTES, Bodies
-from slicefarm.net.calls import handshake_of, node_session
+from slicefarm.net.calls import handshake_of, node_session, pool_of
 from slicefarm.net.following import keep_one_for_each, keep_up_with
 from slicefarm.net.loops import run_together, wait_until_set
 from slicefarm.net.rpc import RPC_PATH, Audience, serve_rpc
@@ -54,6 +54,7 @@ from slicefarm.net.turns import Turns
 log = logging.getLogger(__name__)
 
 _LOADING_WAIT_S = 1.0
+_MANY_STORES, _DIALS = 16, 4
 
 
 async def run_coordinator(config: ClusterConfig, name: str) -> None:
@@ -181,6 +182,8 @@ class _Coordinator:
             Stores(self._session, self._config, "tier"),
         )
         term = Term(farm, fence, self._ledger, stores, self._loader.began_at)
+        # A new leader has a dozen questions for each store, and no connections.
+        pool_of(self._session).dialling = asyncio.Semaphore(_DIALS) if len(farm.fleet.stores) > _MANY_STORES else None
         caretaker = Caretaker(term)
         farm.version_reached(handshake_of(self._session).version)
         farm.roll_called(self._roll_caller.latest)

@@ -33,6 +33,7 @@ from slicefarm.net.hedging import ON_UPLOAD
 
 KEEP_IDLE_S = 30.0
 SILENCE_S = 5.0
+_DIAL_S = 0.02
 _MOST_CHUNKED_BYTES = 2 << 30
 """Only a proxy's answers come in chunks."""
 
@@ -74,6 +75,8 @@ class Pool:
         self._about = functools.lru_cache(maxsize=4096)(lambda url: (urlsplit(url), f"Bearer {token_for(url)}"))
         self._connections = Connections(on_sweep=self._close_idle)
         self._idle, self._most_idle = defaultdict[str, list[Connection]](list), most_idle
+        self.dialling: asyncio.Semaphore | None = None
+        """If set, only so many connections are begun at a time. A burst of handshakes would hold up all other work."""
 
     async def request(
         self, method: str, server: str, path: str, body: Body = b"", headers: Mapping[str, str] = {}, **waits: Any
@@ -106,7 +109,7 @@ class Pool:
         last = "Expect: 100-continue\r\n" * awaits_turn + f"Content-Length: {size_of(body)}\r\n"
         head, connection, flow = self._head(method, server, path, headers, last), None, None
         try:
-            connection = self._reused(server) or await self._connect(server, held_s + silence_s)
+            connection = self._reused(server) or await self._in_turn(server, held_s + silence_s)
             connection.allow(held_s + silence_s)
             if awaits_turn:
                 await connection.send(head)
@@ -183,6 +186,16 @@ class Pool:
             if not (connection := idle.pop()).transport.is_closing():
                 return connection
         return None
+
+    async def _in_turn(self, server: str, timeout_s: float) -> Connection:
+        """By its turn, another request has usually left a connection idle."""
+        if self.dialling:
+            async with self.dialling:
+                if not (connection := self._reused(server)):
+                    await asyncio.sleep(_DIAL_S)
+            if connection := connection or self._reused(server):
+                return connection
+        return await self._connect(server, timeout_s)
 
     async def _connect(self, server: str, timeout_s: float) -> Connection:
         url, connection, context = urlsplit(server), Connection(self._connections), None

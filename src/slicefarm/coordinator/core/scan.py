@@ -39,6 +39,8 @@ class Scan(ScanRecords):
         """When each worker, by its boot, was asked to find the centre."""
         self.pacing = Pacing()
         self.leased_as_cold = False
+        self.ever_leased: set[int] = set()
+        """The rows that any worker has had under this leader."""
         self.spills, self.stretch = False, 0.0
         """If its sums are in files, workers take so many times the rows that their memory would hold."""
         self.awaited: dict[int, float] = {}

@@ -193,5 +193,5 @@ class Accepting:
         text = f"Accepting scan {scan.name!r}, with the id {scan.id}."
         self._notes.add("scan_accepted", text, scan=scan.name, token=token)
         # A re-run gets no rows until it is settled. In a crowd, one more round would hold up the leader for too long.
-        if not scan.origin and self._fleet.hold_s <= HEARTBEAT_S:
+        if not scan.origin and self._fleet.hold_s <= 2 * HEARTBEAT_S:
             self.grant()

@@ -185,6 +185,7 @@ class Leasing:
             grant.worker.leases[grant.task] = Lease(
                 Progress(grant.task), grant.worker.report, {t.scan_id for t in grant.evicted}
             )
+            self._catalog.leasable[grant.task.scan_id].ever_leased.update(grant.task.rows)
             if grant.is_backup:
                 self._counters["backup_leases"] += 1
                 name = grant.worker.report.name
@@ -202,6 +203,7 @@ class Leasing:
             return
         for worker, task in deal(volume, self._fleet, self._catalog.leasable):
             worker.leases[task], volume.leased_as_cold = Lease(Progress(task), worker.report), volume.is_cold
+            volume.ever_leased.update(task.rows)
             self.wake([worker])
 
     def _volumes_to_watch(self) -> Iterator[Volume]:
@@ -252,7 +254,8 @@ class Leasing:
     def _adopt(self, worker: Worker, scan: Scan, lease: Lease) -> None:
         """The task is from before a takeover or a pause. If it was leased again, the one further along keeps it."""
         rows = set(lease.rows)
-        rivals = [(w, rival) for w, rival in self._leases(scan) if not rows.isdisjoint(rival.rows)]
+        others = [] if rows.isdisjoint(scan.ever_leased) else self._leases(scan)  # A new leader adopts thousands.
+        rivals = [(w, rival) for w, rival in others if not rows.isdisjoint(rival.rows)]
         ahead = [rival.rows for _, rival in rivals if rival.done > lease.done and not rival.late]
         if rows <= set(itertools.chain(*ahead)):
             return
@@ -260,6 +263,7 @@ class Leasing:
             if not rival.projections and rival.done < lease.done and rows >= set(rival.rows):
                 self._end(other, rival.task)
         worker.leases[lease.task] = lease
+        scan.ever_leased |= rows
         scan.leased_as_cold |= scan.is_cold  # An earlier leader has seen to that.
         self._counters["adopted_leases"] += 1
 

@@ -76,6 +76,7 @@ describe it as it is.
 - [limits-of-the-inputs](limits-of-the-inputs.md): Faults of a worker or a scan that nothing can show.
 - [failing-tasks](failing-tasks.md): What an error in a task does.
 - [crowd](crowd.md): Serving 1,000 workers.
+- [a-full-leader](a-full-leader.md): One HTTP server, idle workers that rest, and why a lost rack overloads a facility's leader.
 - [ledger](ledger.md): Why an etcd member is never restarted as it was.
 - [wrong-ledger-disks](wrong-ledger-disks.md): Why no single old, foreign or trial disk erases a scan.
 - [ledger-snapshots](ledger-snapshots.md): Why a snapshot looks like a power cut, and which nodes a restarted ledger must hear.

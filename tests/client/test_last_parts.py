@@ -11,6 +11,7 @@ from slicefarm.blobs.parts import BASE_HEADER, REST, joined
 from slicefarm.blobs.protocol import Link
 from slicefarm.blobs.slices import pack_sectors
 from slicefarm.client.packed import Fetcher
+from slicefarm.client.volumes import SliceReader
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.serving.contents import Copy
 
@@ -78,3 +79,13 @@ async def test_a_row_that_its_parts_do_not_give_comes_again_whole(tmp_path):
     came = await (stores := Stores(tmp_path)).fetched(on_unpack=spoil_once)
     assert came[6] == stores.whole[6]
     assert all(came[row] in (stores.rests[row], stores.whole[row]) for row in ROWS)
+
+
+async def test_rows_are_given_out_while_further_ones_are_being_published():
+    async def page(after):
+        asked.append(after)
+        return [SimpleNamespace(row=after, digest="", seq=after + 1)]
+
+    asked, fetcher, early = [], SimpleNamespace(published={}), SimpleNamespace(follow=lambda *_: None)
+    news = SliceReader(fetcher, None, page, early).follow(range(3), None)
+    assert [(rows, len(asked)) async for rows in news] == [([0], 1), ([1], 2), ([2], 3)]

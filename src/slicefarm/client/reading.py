@@ -138,7 +138,7 @@ class Reading(Scans):
 
     def slice_reader(self, scan: str, slice_bytes: int) -> SliceReader:
         """What `volume` and exports read with."""
-        status, feed = functools.partial(self._held_status, scan), functools.partial(self.publications, scan)
+        status, feed = functools.partial(self._held_status, scan), functools.partial(self._next_publications, scan)
         return SliceReader(self.fetcher(scan, "slices", slice_bytes), status, feed, self._early_parts(scan))
 
     def _early_parts(self, scan: str, query: str = "") -> EarlyParts:

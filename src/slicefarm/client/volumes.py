@@ -32,7 +32,7 @@ class SliceReader:
         publications: Callable[[int], Awaitable[list[Publication]]],
         early: EarlyParts,
     ) -> None:
-        """`status` waits that many seconds for the scan's end, and `publications` gives those after a `seq`."""
+        """`status` waits that many seconds for the scan's end, and `publications` gives a page after a `seq`."""
         self.fetcher, self._status, self._publications = fetcher, status, publications
         self._digests, self._early = fetcher.published, early
 
@@ -53,6 +53,8 @@ class SliceReader:
             if not awaited:
                 return
             self._early.follow(awaited, self.fetcher)
+            if feed:  # While a scan ends, there is always another page. Its rows must not wait for the last.
+                continue
             if status:  # It is older than the feed, so nothing that was published before the scan ended is missed.
                 check(status)
             status = await self._status(POLL_S)

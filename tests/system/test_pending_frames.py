@@ -122,6 +122,43 @@ async def test_slices_are_stored_before_the_last_record_and_published_only_after
         assert await contest.returned_bytes() == returned
 
 
+@pytest.mark.parametrize("loses", [False, True])
+@simulated(seeds=range(2))
+async def test_a_slow_series_has_its_volumes_last_frames_pending(loses):
+    async def put(indexes):
+        for index in indexes:
+            await client.put_frame(NAME, "projections", index, contest.frames["projections"][index % 32])
+
+    cluster = await started(Layout(workers=2))
+    async with cluster.client() as client:
+        contest = Contest(cluster, client)
+        series = {"angle_start_deg": 0.0, "angle_step_deg": 180 / 32, "window": 32, "max_projections": 64}
+        settings = replace(contest.settings, angles_deg=(), fps=8, **series)
+        await client.open(NAME, settings, OWN)
+        for kind in "flats", "darks":
+            for index, pixels in enumerate(contest.frames[kind]):
+                await client.put_frame(NAME, kind, index, pixels)
+        await put(range(63))
+        await asyncio.sleep(1)
+        fault, before = contest.hold_up_records(), await contest.returned_bytes()
+        putting = asyncio.create_task(
+            contest.put_last("store-0", index=63, **rival_of(contest, "pixels") if loses else {})
+        )
+        await asyncio.sleep(1.2)
+        assert await contest.returned_bytes() > before
+        assert (await client.status(second := f"{NAME}/volumes/1")).final_slices == 0
+        assert await contest.put_last("store-1", index=63) == 201
+
+        def read_band(kind, numbers, rows):
+            return np.ascontiguousarray(contest.frames[kind][list(numbers), rows.start : rows.stop])
+
+        reference = np.stack(list(engine.reconstruct(settings.volume(1), read_band, engine.Threads(1))))
+        assert np.array_equal(await client.volume(second, wait_s=30), reference)
+        assert not (await client.cluster()).counters["mismatched_results"]
+        network.remove(fault)
+        await asyncio.gather(putting, return_exceptions=True)
+
+
 async def contested(rival, harm, **fields):
     cluster = await started(Layout(workers=2), link_mb_s=1.0 if fields.get("is_wide") else None)
     async with cluster.client() as client:

@@ -19,7 +19,7 @@ from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.catalog_view import CatalogView, Entry
 from slicefarm.coordinator.core.containment import containing
 from slicefarm.coordinator.core.fleet import LEASE_S, Fleet, Worker
-from slicefarm.coordinator.core.frames import Frames
+from slicefarm.coordinator.core.frames import Frames, ending_in
 from slicefarm.coordinator.core.health.headway import Headway
 from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.health.roll import RollCall
@@ -330,7 +330,7 @@ class Farm:
     def store_orders(self, members: str = "") -> StoreOrders:
         fleet, scans = self.fleet, self.catalog.active()
         unhurried = frozenset(scan.id for scan in scans if scan.saved_projections and scan.arrival.left_s > ENDING_S)
-        ending = frozenset(scan.id for scan in scans if isinstance(scan, Scan) and scan.is_ending)
+        ending = frozenset(scan.id for scan in scans if ending_in(scan))
         unhurried = unhurried.union(
             *(scan.segments for scan in scans if isinstance(scan, Series) and scan.is_unhurried)
         )

@@ -9,10 +9,11 @@ from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.lifecycle import Lifecycle
-from slicefarm.coordinator.core.scan import Scan
+from slicefarm.coordinator.core.scan import ENDING_S, Scan
 from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.segments import Segments
 from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.series.volume import Volume
 from slicefarm.coordinator.core.series.volumes import Volumes
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.audits import Audits
@@ -73,11 +74,16 @@ class Frames:
             self._lifecycle.take_pending_search(scan)
 
     def pending(self, told: PendingFrames) -> None:
-        scan = self._catalog.open.get(told.scan_id)
-        if isinstance(scan, Scan) and scan.is_ending and len({scan.acquisition, told.acquisition} - {None}) < 2:
+        if (
+            not (owner := self._catalog.open.get(told.scan_id))
+            or len({owner.acquisition, told.acquisition} - {None}) > 1
+        ):
+            return
+        for scan in ending_in(owner):
             unheard = scan.unheard
             for slot, record in told.records.items():
-                if slot in scan.unsaved and (position := scan.unsaved.position(slot)) is not None:
+                place = scan.own_slot(slot) if isinstance(scan, Volume) else slot
+                if place and place in scan.unsaved and (position := scan.unsaved.position(place)) is not None:
                     scan.pending.add(position, record)
             self._tell_workers(scan, unheard)
 
@@ -133,3 +139,14 @@ class Frames:
         if scan.has_segment(scan_id):
             return self._segments.in_memory(scan, *kind_and_number(scan_id))
         return self._segments.begin_if_new(scan, scan_id)
+
+
+def ending_in(scan: Stored) -> list[Scan]:
+    """The scan or its volumes, if their workers should hear of pending frames.
+
+    In a quick series that would be every frame, which the leader has no time to hear of twice.
+    """
+    if isinstance(scan, Series) and not scan.origin:
+        is_slow = scan.declared.windowing.stride > 2 * ENDING_S * scan.declared.fps
+        return [volume for volume in scan.open.values() if volume.has_center and volume.is_ending] if is_slow else []
+    return [scan] if isinstance(scan, Scan) and scan.is_ending else []

@@ -42,7 +42,7 @@ _TIMEOUT_S, _ARRIVED_TIMEOUT_S = 1.0, 20.0
 """For how long a frame may wait for its turn. Refusing one whose body is here would only make it cross again."""
 
 TellPending = Callable[[str, list[Frame], str | None], None]
-"""Takes the scan's id, frames that are about to be saved, and their acquisition."""
+"""Takes a scan's or a segment's id, frames that are about to be saved, and their acquisition."""
 
 
 class _Scan(NamedTuple):
@@ -146,7 +146,6 @@ class Ingest:
                 acquisition = None
             # A frame that has its record is written all the same, since its copies may be lost. Audits drop a surplus.
             request.must_finish = True
-            self._tell_pending(header.id, frames, acquisition)
             # Its turn ends before the commit. Admitting less would not make the ledger quicker, which takes batches.
             # But where senders give up, the wait is for this store's own CPU, and frames would pile up behind the gate.
             is_patient = gate.patience_s(turn.group) == math.inf
@@ -196,6 +195,8 @@ class Ingest:
         by_home = defaultdict[str, list[Frame]](list)
         for frame in frames if header.is_series else ():
             by_home[frame_home(header.id, frame.slot)].append(frame)
+        for home in by_home or [header.id]:
+            self._tell_pending(home, by_home.get(home, frames), named)
         if len(by_home) < 2:
             home = by_home.popitem()[0] if by_home else header.id
             return await self._saver.save(home, frames, written, may_wait, named)

@@ -109,7 +109,7 @@ class Committer:
         known |= dict.fromkeys(whole_keys.values())
         binding_keys = {scan_id: ScanKeys(outer_id(scan_id)).acquisition for scan_id in door_keys}
         # No slice is published before its scan's last frames are recorded, so those allow the ledger no pause.
-        may_wait_s = sum(commit.may_wait_s for commit in commits if commit.scan_id not in self._outbox.ending)
+        may_wait_s = sum(commit.may_wait_s for commit in commits if outer_id(commit.scan_id) not in self._outbox.ending)
         bound = dict[str, str]()
         while True:
             sealed = names_in(self._standing, SEALED_KEY)

@@ -7,6 +7,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from slicefarm.coordinator.core.pending import Pending
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.segment import Segment
@@ -113,6 +114,12 @@ class Volume(Scan):
         kind, _, row = place.partition("/")
         return (self.home_id, self.placing.slice_slot(int(row))) if kind == "slices" else (self.id, place)
 
+    def own_slot(self, place: str) -> str | None:
+        """Of one of its series' projections, if that is in its window."""
+        kind, _, index = place.partition("/")
+        is_own = kind == "projections" and int(index) in self.projections
+        return slot("projections", int(index) - self.projections.start) if is_own else None
+
     def follow(self, settings: ScanSettings) -> None:
         """Takes on its series' phase, place in the queue and centre, and its slices' new holders."""
         if self.home and self.home.moves != self._home_moves:
@@ -207,7 +214,7 @@ class Volume(Scan):
 
     def close(self) -> None:
         """Without its inputs, no result is published or blamed."""
-        self.keepers, self._inputs, self.dealt_s = {}, None, -math.inf
+        self.keepers, self._inputs, self.dealt_s, self.pending = {}, None, -math.inf, Pending()
 
 
 def _settings_of(series: Queued, settings: ScanSettings, number: int) -> tuple[ScanSettings, str | None]:

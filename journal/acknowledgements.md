@@ -67,6 +67,21 @@ The p99 stayed at 0.85 to 1.0 s, and the p90 was no better. One simulated sync i
 | A slow write counts towards the ledger's pause | With Raft writes of 30 ms, the median rose from 0.29 s to 0.36. Without the pause, the stores that were just answered probably miss the next write |
 | `fdatasync` for the mark, with no truncation | 1.9 ms either way on ext4, beside direct writes |
 
+## In hand
+
+A slice costs its reader 20 ms of CPU, so a quarter scan takes 10 core-seconds to unpack, however early its parts came. `experiments/in_hand` traces the reader. These runs of the quarter scan took turns on 32 quiet cores without AVX-512.
+
+| | Before | 16 rows' last parts in a request, 32 threads, and no longer pause for the last records |
+|---|---|---|
+| Requests at the end | 512 | 59, 67, 71 |
+| From the tail until in hand, s | 2.14, 2.20, 2.24 | 1.97, 1.79, 1.93 |
+| Mean `frame_record`, ms | 166, 191, 191 | 170, 157, 184 |
+| Acknowledgement p99, s | 1.28, 1.01, 0.97 | 0.95, 1.00, 1.07 |
+
+The three were timed only together, and the acknowledgements did not move. The trace showed a greater cause: **the reader heard of all 512 slices at once, after the last.** It asked for publications until a page was empty, and none is while a scan ends. It now reads each page's rows at once.
+
+At full size, a typical acknowledgement takes 0.27 s, and a sender tries elsewhere after twice that. So the slowest hundredth takes three times as long, or 0.8 s. Passing a body on to the second store while it arrives would save at most the body's 70 ms, and would write a frame before its digest is checked. It was not built.
+
 ## Small requests
 
 [Convoys](bulk-path.md#the-third-pass) took only requests whose heads were equal but for the frame's number. The length, the angle and the digest may now differ too.

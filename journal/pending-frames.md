@@ -32,7 +32,7 @@ A slice is still published only after the slowest record. In the simulator, wher
 
 - Near a scan's end, the leader wakes its workers up to two more times: once the frames are saved, and once the centre is.
 - A frame that loses there costs every worker its sums. That takes two senders of one acquisition with other pixels for a slot, at once.
-- A series gains nothing.
+- A series' frames are pending only if its volumes are over 3 s apart, and it has its centre. In a quicker one that would be every frame, and the leader would hear of each twice. What this gains a series was not timed.
 
 `tests/system/test_pending_frames.py` has rivals in pixels, angle and acquisition under faults, and takes out each of the three guards in turn.
 

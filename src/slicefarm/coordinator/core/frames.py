@@ -74,10 +74,8 @@ class Frames:
             self._lifecycle.take_pending_search(scan)
 
     def pending(self, told: PendingFrames) -> None:
-        if (
-            not (owner := self._catalog.open.get(told.scan_id))
-            or len({owner.acquisition, told.acquisition} - {None}) > 1
-        ):
+        owner = self._catalog.open.get(told.scan_id)
+        if not owner or len({owner.acquisition, told.acquisition} - {None}) > 1:
             return
         for scan in ending_in(owner):
             unheard = scan.unheard

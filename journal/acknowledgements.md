@@ -78,7 +78,15 @@ A slice costs its reader 20 ms of CPU, so a quarter scan takes 10 core-seconds t
 | Mean `frame_record`, ms | 166, 191, 191 | 170, 157, 184 |
 | Acknowledgement p99, s | 1.28, 1.01, 0.97 | 0.95, 1.00, 1.07 |
 
-The three were timed only together, and the acknowledgements did not move. The trace showed a greater cause: **the reader heard of all 512 slices at once, after the last.** It asked for publications until a page was empty, and none is while a scan ends. It now reads each page's rows at once.
+The three were timed only together, and the acknowledgements did not move. The trace showed a greater cause: **the reader heard of all 512 slices at once, after the last.** It asked for publications until a page was empty, and none is while a scan ends. It now reads each page's rows at once. That was timed by itself, and the host was busy in the first three runs.
+
+| In turn | Before | Each page at once |
+|---|---|---|
+| From the tail until in hand, s | 2.14, 2.25, 1.73 | **1.58, 1.28, 1.29** |
+| Tail, s | 3.68, 2.80, 1.84 | 3.64, 2.12, 2.00 |
+| First look, for the same client, s | 2.82, 1.80, 1.00 | 3.15, 1.43, 1.54 |
+
+The target is 1 s. Its unpacking now shares the cores with the workers' closing, which may cost the tail and the first look a little. The reader still fetches 0.3 to 0.4 GB at the end, since busy stores serve early parts last.
 
 At full size, a typical acknowledgement takes 0.27 s, and a sender tries elsewhere after twice that. So the slowest hundredth takes three times as long, or 0.8 s. Passing a body on to the second store while it arrives would save at most the body's 70 ms, and would write a frame before its digest is checked. It was not built.
 

@@ -29,11 +29,14 @@ def sorted_median(sinogram: np.ndarray, reach: int) -> np.ndarray:
     sinogram, result = np.ascontiguousarray(sinogram), np.empty(sinogram.shape, np.float32)
     step = max(16 * reach, _SORTED_AT_ONCE // projections // 16 * 16)
     keys = np.empty((min(columns, step + 2 * reach), projections), np.uint64)
+    medians = np.empty((step, projections), np.float32)
     for start in range(0, columns, step):
         first, stop = max(0, start - reach), min(columns, start + step + reach)
         _native.rank_keys(sinogram, columns, first, some := keys[: stop - first])
         some.sort()
-        _native.put_medians(some, first, _network(reach), reach, start, min(columns, start + step), columns, result)
+        own = medians[: min(step, columns - start)]
+        _native.put_medians(some, first, _network(reach), reach, start, start + len(own), own)
+        result[:, start : start + step] = own.T
     return result
 
 

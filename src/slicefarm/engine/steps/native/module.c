@@ -49,14 +49,13 @@ static PyObject *py_rank_keys(PyObject *self, PyObject *arguments) {
 static PyObject *py_put_medians(PyObject *self, PyObject *arguments) {
     Py_buffer keys, network, out;
     Medians it;
-    if (!PyArg_ParseTuple(arguments, "y*iy*iiiiw*", &keys, &it.first, &network, &it.reach, &it.start, &it.stop,
-                          &it.columns, &out))
+    if (!PyArg_ParseTuple(arguments, "y*iy*iiiw*", &keys, &it.first, &network, &it.reach, &it.start, &it.stop, &out))
         return NULL;
     it.keys = keys.buf, it.network = network.buf, it.pairs = network.len / 2, it.out = out.buf;
-    it.ranks = it.columns > 0 ? out.len / 4 / it.columns : 0;
+    it.ranks = it.stop > it.start ? out.len / 4 / (it.stop - it.start) : 0;
     it.count = it.ranks ? keys.len / 8 / it.ranks : 0;
     const bool fits = 0 <= it.reach && it.reach <= MOST_REACH && 0 <= it.first && it.first <= it.start &&
-                      it.stop <= it.first + it.count && it.first + it.count <= it.columns;
+                      it.stop <= it.first + it.count;
     WITHOUT_LOCK(fits, put_medians(it))
     PyBuffer_Release(&network);
     return released(&keys, &out, fits);

@@ -15,13 +15,14 @@ HOT void rank_keys(const uint32_t *sinogram, ptrdiff_t ranks, ptrdiff_t columns,
                 keys[column * ranks + k] = (uint64_t)(in_order(sinogram[k * columns + column]) ^ SIGN) << 32 | k;
 }
 
-/* The sorted keys are those of `count` columns from `first` on. Columns from `start` to `stop` are written. */
+/* The sorted keys are those of `count` columns from `first` on. Columns from `start` to `stop` are written, as
+   (column, projection). In a sinogram's own order, a column's values would all fall into a few sets of the cache. */
 typedef struct {
     const uint64_t *keys;
     const uint8_t *network;
     uint32_t *out;
     ptrdiff_t pairs, ranks, count;
-    int first, reach, start, stop, columns;
+    int first, reach, start, stop;
 } Medians;
 
 HOT void put_medians(const Medians it) {
@@ -43,7 +44,7 @@ HOT void put_medians(const Medians it) {
             }
             for (ptrdiff_t k = 0; k < some; k++) {
                 const ptrdiff_t projection = (uint32_t)it.keys[own * it.ranks + rank + k];
-                it.out[projection * it.columns + it.first + own] = in_order(window[it.reach][k]);
+                it.out[(it.first + own - it.start) * it.ranks + projection] = in_order(window[it.reach][k]);
             }
         }
 }

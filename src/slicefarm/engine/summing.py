@@ -19,6 +19,7 @@ from slicefarm.engine.plan import Plan
 from slicefarm.engine.resampling import Resampler
 from slicefarm.engine.rings import Stripes
 from slicefarm.engine.saturation import EVERY, clipped_pixels, declared_ceiling
+from slicefarm.engine.sectors.noise import Noise
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import GOOD, listed
 from slicefarm.engine.zingers import Zingers
@@ -57,6 +58,8 @@ class Summing(abc.ABC):
     The settings' `late_flats` may also come after the projections. Some rows may then need another pass.
     With several `centers`, it has one row's sums about each of those, all as wide as the settings say.
     """
+
+    _noise: Noise | None
 
     def __init__(
         self,
@@ -183,6 +186,11 @@ class Summing(abc.ABC):
             if readings.size:
                 self._measured = np.concatenate([self._measured, readings]) if self._measured.size else readings
             self._take(kind, lines, count)
+
+    def expect_less_noise(self, share: float) -> None:
+        """For engine/steps: later lines may have only this share of the first ones' variance."""
+        if self._noise:
+            self._noise.least_share = share
 
     def add_change(self, steady: np.ndarray, changing: np.ndarray) -> None:
         """For engine/steps, in place of closing flats: factors as in `LateLines`. A row with NaN needs another pass."""

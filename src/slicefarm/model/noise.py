@@ -8,6 +8,8 @@ from slicefarm.model.sectors import LEAST_FLATS
 
 _LEAST_SIDE = 64
 """It takes so many columns, and so many projections, to measure the noise."""
+_HALFWAY = 0.64
+"""What a cubic leaves of the variance between two pixels."""
 USUAL_PACKING = 0.5
 """What slices that follow their noise take of `packed_slice_bytes`. With next to no noise they may take it all."""
 
@@ -18,8 +20,14 @@ def can_measure_noise(settings: ScanSettings) -> bool:
     A correction that changes the noise in a way that it cannot tell must make this false.
     """
     has_enough = min(settings.columns // settings.bin, settings.chosen.angles) >= _LEAST_SIDE
-    is_changed = settings.steps or settings.is_mapped or (settings.paganin and settings.corrections)
+    is_changed = settings.steps or (settings.paganin and settings.corrections)
     return has_enough and not is_changed and not isinstance(settings, AsIn10)
+
+
+def least_noise_share(settings: ScanSettings) -> float:
+    """Of the variance in the first projections. A map that moves may blur later ones more, along one axis or both."""
+    axes = 2 if settings.shifts_px or (settings.helix and settings.lens) else int(bool(settings.helix))
+    return _HALFWAY**axes
 
 
 def follows_noise(settings: ScanSettings) -> bool:

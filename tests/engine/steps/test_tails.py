@@ -1,5 +1,6 @@
 """What lets a wide scan with corrections be summed before its closing flats and its centre, or be returned early."""
 
+import copy
 import functools
 
 import numpy as np
@@ -65,9 +66,22 @@ def test_in_a_steady_beam_a_corrected_scan_needs_its_closing_flats_only_to_close
     assert early > 1 and all(closed)
     whole = np.array(list(engine.reconstruct(settings, scan.read_band, threads, range(9, 15))))
     assert np.array([one.final.image for one in closed]).tobytes() == whole[1:-1].tobytes()
-    unrounded = np.array(list(engine.reconstruct(replace(settings, tolerance=0), scan.read_band, threads, ROWS)))
-    noise = error(unrounded[1:], unrounded[:-1]) / 2
-    assert error(whole[1:-1], unrounded) < noise / 20
+
+
+BLURRED_LATER = {"shifts_px": np.outer(np.arange(360) > 64, [0.5, 0.5])}
+
+
+@pytest.mark.parametrize("changes", [*CORRECTIONS.values(), BLURRED_LATER], ids=[*CORRECTIONS, "blurred later"])
+def test_rounding_and_all_late_corrections_stay_within_a_twentieth_of_the_noise(threads, changes):
+    scan = in_a_beam(0, "helical_rows_per_turn" in changes)
+    settings = with_found_center(replace(scan.settings.changed(changes), center=None), scan.settings.center)
+    scan, noisier = copy.copy(scan), copy.copy(scan)
+    scan.settings = noisier.settings = settings
+    counts = np.random.default_rng(3).poisson(scan.frames["projections"] - 100.0) + 100
+    noisier.frames = scan.frames | {"projections": counts.astype("u2")}
+    unrounded = scan.volume(threads, ROWS, tolerance=0)
+    noise = error(noisier.volume(threads, ROWS, tolerance=0), unrounded)
+    assert noise / 100 < error(scan.volume(threads, ROWS), unrounded) < noise / 20
 
 
 @pytest.mark.parametrize("correction", CORRECTIONS)

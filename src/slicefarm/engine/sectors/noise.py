@@ -39,6 +39,8 @@ class Noise:
 
     def __init__(self, settings: ScanSettings, later: np.ndarray) -> None:
         self._settings, self._later, self.is_followed = settings, later, follows_noise(settings)
+        self.least_share = 1.0
+        """Of what it measures, that is surely in the other projections too."""
         self._lines: list[np.ndarray] = []
         self._watched = sorted({*WATCHED, *later.tolist()})
         self._dimness: dict[int, np.ndarray] = {}
@@ -99,7 +101,9 @@ class Noise:
         later, first = (_mean(np.stack([self._dimness[k] for k in some]), good[some]) for some in (numbers, WATCHED))
         shares = np.fmin(later / first, 1) * np.stack([np.fmin(self._unblurred, 1), np.ones_like(later)])
         sure = levels[1:] * (np.where(shares < _PLAINLY_LESS, shares, 1) * self._is_known)
-        return np.asarray(np.nan_to_num(sure * self._coverage, posinf=0) if self.is_followed else sure)
+        return np.asarray(
+            np.nan_to_num(sure * (self._coverage * self.least_share), posinf=0) if self.is_followed else sure
+        )
 
 
 @functools.lru_cache(256)

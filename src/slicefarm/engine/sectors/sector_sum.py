@@ -51,6 +51,8 @@ class SectorSum(Summing):
     With `measured_angles`, give `take_angles` each projection's angle before the projection is added.
     """
 
+    _noise: Noise
+
     def __init__(
         self, settings: ScanSettings, rows: int, threads: Threads, first: int = 0, centers: Sequence[float] = ()
     ) -> None:

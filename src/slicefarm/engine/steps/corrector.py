@@ -26,7 +26,7 @@ from slicefarm.engine.summing import Summing
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import READING
 from slicefarm.model.bands import Bands
-from slicefarm.model.noise import follows_noise
+from slicefarm.model.noise import follows_noise, least_noise_share
 from slicefarm.model.processing import CORRECTIONS
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
@@ -114,6 +114,7 @@ class Corrector:
             if step.found.fault:
                 raise failed(step, step.found.fault)
         self._settings, self._rows, self._threads, self._sum, self._center = settings, rows, threads, summing, center
+        summing.expect_less_noise(least_noise_share(settings))
         self._calibration, lines, size = calibration, rows_read(settings, rows), settings.bin
         self._band = range(size * lines.start, size * lines.stop) if settings.helix else settings.with_margins(rows)
         self._resampler, self._used = resampler_of(settings, lines, self._band), np.array(settings.used("projections"))

@@ -7,8 +7,11 @@ import pytest
 
 from checker.lab.layout import Layout
 from checker.sim.smoke import Scan
+from slicefarm.engine import Threads
 from slicefarm.model.lens import Lens
 from slicefarm.model.recipe import Rerun, Sweep
+from tests.engine.steps.scans import error
+from tests.engine.steps.test_helix import Helical
 from tests.simulated import simulated, started
 
 CORRECTIONS = {
@@ -89,3 +92,20 @@ async def test_a_task_of_a_helix_fetches_only_its_own_rows_of_the_projections_th
         await client.wait("g/row")
         await asyncio.sleep(3)
         assert 0 < (await client.cluster()).workers[0].fetched_bytes - before < before / 8
+
+
+@pytest.mark.parametrize("is_summed", [True, False])
+@simulated()
+async def test_a_helix_has_previews_of_the_rows_that_have_come_into_view(is_summed):
+    cluster, scan = await started(Layout(workers=2)), Helical()
+    settings = scan.settings if is_summed else scan.settings.changed({"ring_method": "sorting"})
+    async with cluster.client() as client:
+        await client.open("g/helix", settings)
+        for kind, frames in scan.frames.items():
+            for index, frame in enumerate(frames[:200]):
+                await client.put_frame("g/helix", kind, index, frame)
+        await asyncio.sleep(2)
+        while not (preview := await client.preview("g/helix", 8)):
+            await asyncio.sleep(0.5)
+        with Threads(1) as threads:
+            assert error(preview.image, scan.volume(threads, range(8, 9))[0]) < 0.05

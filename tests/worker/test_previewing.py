@@ -40,6 +40,9 @@ class Surroundings:
         computer = types.SimpleNamespace(witness=Witness())
         self.previewer = Previewer(conveyor, self, computer, self, self, cores, memory_bytes, lambda *_: None)
 
+    async def fetch_bands(self, scan, bands, positions):
+        return await self.fetch(scan, bands.rows, positions)
+
     async def fetch(self, scan, rows, positions):
         self.held_bytes += len(positions) * len(rows) * SCAN.row_bytes
         self.most_bytes = max(self.most_bytes, self.held_bytes)

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from slicefarm import engine
-from slicefarm.blobs.bands import unpack_bands
+from slicefarm.blobs.bands import unpack_bands, unpack_from
 from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.slices import Packed, pack_slice
 from slicefarm.engine.check.sinogram import binned
@@ -29,6 +29,7 @@ from slicefarm.engine.footprint import Footprint
 from slicefarm.engine.rounding import rounded
 from slicefarm.engine.steps.stages import within
 from slicefarm.engine.sweeps import Sums
+from slicefarm.model.bands import Bands
 from slicefarm.model.errors import unavailable
 from slicefarm.model.measured import less_many_turns
 from slicefarm.model.messages.work import Preview, Task
@@ -89,9 +90,14 @@ class _Order:
     def task(self) -> Task:
         return Task(self.scan.id, self.row, self.row + 1)
 
-    @property
-    def band(self) -> range:
-        return self.scan.band(self.task)
+    @functools.cached_property
+    def bands(self) -> Bands:
+        return self.scan.bands(self.task)
+
+    @functools.cached_property
+    def come(self) -> list[int]:
+        """The positions of the saved projections that show its row."""
+        return [position for position in self.saved["projections"] if self.bands.at(self.scan.settings, position)]
 
     @property
     def references(self) -> tuple[int, int]:
@@ -120,9 +126,9 @@ class _Order:
 
     def sketch_within(self, memory_bytes: float) -> tuple[int, int] | None:
         """The most projections for a sketch, and the memory that it then takes. None if there can be no sketch."""
-        if not (stand_ins := self.scan.stand_ins) or self.scan.settings.helix:
+        if not (stand_ins := self.scan.stand_ins):
             return None
-        settings, frame_bytes = self.scan.detector, len(self.band) * self.scan.settings.row_bytes
+        settings, frame_bytes = self.scan.detector, self.bands.height * self.scan.settings.row_bytes
         darks, flats = self.references
         center = stand_ins.center if settings.center is None else settings.center
         few, _ = _for_a_sketch(
@@ -131,7 +137,7 @@ class _Order:
         fixed_bytes = sum(Footprint.of(few)[:2]) + self.picture_bytes(settings if self.summed else few)
         fitting = (memory_bytes - fixed_bytes) / (_COPIES_OF_A_FRAME * frame_bytes) - darks - flats
         wanted = max(2, min(_SKETCH_BYTES // frame_bytes, max(_LEAST_ANGLES, _ANGLES_A_PIXEL * self.size)))
-        if (most := int(min(fitting, wanted, len(self.saved["projections"])))) < 2:
+        if (most := int(min(fitting, wanted, len(self.come)))) < 2:
             return None
         return most, fixed_bytes + _COPIES_OF_A_FRAME * frame_bytes * (most + darks + flats)
 
@@ -218,7 +224,7 @@ class Previewer:
                 order.assumed.append(_about_center(scan.stand_ins))
             async with self._room.taking(needed_bytes):
                 made = await self._compute(order, functools.partial(self._computer.preview, order.summed, row))
-        elif order.summed or (scan.stand_ins and order.saved["projections"][1:] and not scan.settings.helix):
+        elif order.summed or (scan.stand_ins and order.come[1:]):
             raise unavailable(f"It needs more than the {self._room.size_bytes / 1e6:.0f} MB that previews may have.")
         else:
             return
@@ -263,14 +269,15 @@ class Previewer:
         await asyncio.sleep(max(0, self._link_paid_at_s - time.monotonic()))
         if not (scan := self._conveyor.scans.get(order.scan.id)) or order.row not in scan.to_preview:
             return False
-        fetching_s = frames * len(order.band) * scan.settings.row_bytes / scan.sketching_bytes_per_s
+        fetching_s = frames * order.bands.height * scan.settings.row_bytes / scan.sketching_bytes_per_s
         self._link_paid_at_s = max(self._link_paid_at_s, time.monotonic() - _LINK_BURST_S) + fetching_s
         return True
 
     async def _sketch(self, order: _Order, most: int) -> _Work | None:
         """Gathers the frames, and returns the work for a thread."""
         scan, row, size, job, saved, assumed = order.scan, order.row, order.size, order.job, order.saved, order.assumed
-        settings, band, come, summed = scan.detector, order.band, saved["projections"], order.summed
+        settings, bands, come = scan.detector, order.bands, order.come
+        summed = None if settings.helix else order.summed  # Its weights are not those of the projections so far.
         staged, fetched = job.staged if job else {}, dict[int, Pixels]()
         for count in (most, min(most, _MOST_FETCHED_ANGLES)):
             planned = _spread(come, count)
@@ -285,7 +292,7 @@ class Previewer:
             ):
                 return None
             if lacking:
-                fetched = await self._fetcher.fetch(scan, band, lacking)
+                fetched = await self._fetcher.fetch_bands(scan, bands, lacking)
         if len(positions := [*staged, *fetched]) < min(2, len(wanted)):
             raise unavailable("Its projections did not come.")
         if len(made_from := sorted(planned[: len(planned) - len(wanted)] + positions)) < len(come):
@@ -294,18 +301,24 @@ class Previewer:
             settings = replace(settings, center=stand_ins.center)
             order.columns = settings.slice_columns
             assumed.append(_about_center(stand_ins))
-        references = {kind: await self._references(scan, kind, saved[kind], band, assumed) for kind in FRAME_KINDS[:2]}
-        first, skipped_rows = settings.position("projections", 0), band.start - job.band.start if job else 0
+        references = {
+            kind: await self._references(scan, kind, saved[kind], bands.rows, assumed) for kind in FRAME_KINDS[:2]
+        }
+        first = settings.position("projections", 0)
+        skipped = [bands.at(settings, at).start - job.band_at(at).start for at in staged] if job else []
 
         def make() -> tuple[NDArray[np.float32], int]:
             so_far, added = self._computer.preview(summed, row) if summed else (None, 0)  # It has grown meanwhile.
             earlier, later = made_from[: (cut := bisect_left(made_from, first + added))], made_from[cut:]
             if so_far is not None and not later:
                 return so_far, added
-            frames = {kind: unpack_bands(bands, range(len(band)), settings) for kind, bands in references.items()}
-            parts = (staged, range(skipped_rows, skipped_rows + len(band))), (fetched, range(len(band)))
-            pixels = np.concatenate([unpack_bands(list(bands.values()), rows, settings) for bands, rows in parts])
+            frames = {kind: unpack_bands(some, range(len(bands.rows)), settings) for kind, some in references.items()}
+            packed = [*staged.values(), *fetched.values()]
+            pixels = unpack_from(packed, skipped + [0] * len(fetched), bands.height, settings, None)
             frames["projections"] = pixels[np.argsort(positions)[-len(later) :]]
+            if settings.helix:
+                numbers, own = [position - first for position in later], scan.whole_slices(order.task)
+                return _sketched_in_a_helix(settings, numbers, frames, own, bands), len(made_from)
             angles_deg = _angles_deg(scan, later + earlier)
             shifts = settings.shifts_of(position - first for position in later + earlier)
             image = reduced(
@@ -342,11 +355,7 @@ def _sketched(
     settings: ScanSettings, angles_deg: tuple[float, ...], shifts: _Shifts, frames: _Frames, first: int, size: int
 ) -> NDArray[np.float32]:
     """What these projections add to the slice. They are those of the first angles."""
-    flat_value = settings.flat_value
-    if flat_value is None and not len(frames["flats"]):
-        flat_value = max(
-            1e-30, float(np.nanquantile(frames["projections"][::8].astype(np.float32), _OPEN_BEAM_QUANTILE))
-        )
+    flat_value = _flat_value(settings, frames)
     few, joined = _for_a_sketch(settings, angles_deg, len(frames["darks"]), len(frames["flats"]), flat_value, size)
     few = replace(few, shifts_px=shifts)
     if coarse := joined > 1:
@@ -360,6 +369,31 @@ def _sketched(
     for axis, step in ((0, 1), (1, -1)) if coarse else ():  # The axis is on a pixel, and so not amid its fine ones.
         image += (np.roll(image, step, axis) - image) * ((joined - 1) / 2 / joined)
     return image / np.float32(joined) if coarse else image
+
+
+def _sketched_in_a_helix(
+    settings: ScanSettings, numbers: list[int], frames: _Frames, slices: range, bands: Bands
+) -> NDArray[np.float32]:
+    """It keeps all the angles, which place the slice, and picks the projections with these numbers."""
+    counts = len(frames["darks"]), len(frames["flats"])
+    few, _ = _for_a_sketch(settings, settings.angles_deg, *counts, _flat_value(settings, frames), settings.columns)
+    few = replace(few, shifts_px=settings.shifts_px, pick_projections=tuple(numbers))
+    with engine.Threads(1) as threads:
+        running = Sums(few, slices, threads, exact=[0])
+        for kind in FRAME_KINDS[:2]:
+            running.add(kind, frames[kind][:, within(running.band, bands.rows)])
+        unused = np.broadcast_to(np.zeros((), few.dtype), (few.angles, running.bands.height, few.columns))
+        for before, number, frame in zip([-1, *numbers], numbers, frames["projections"], strict=False):
+            running.add("projections", unused[: number - before - 1])
+            rows = within(*(some.of_frame("projections", number) for some in (running.bands, bands)))
+            running.add("projections", frame[None, rows])
+        return running.estimate(0).image
+
+
+def _flat_value(settings: ScanSettings, frames: _Frames) -> float | None:
+    if settings.flat_value is None and not len(frames["flats"]):
+        return max(1e-30, float(np.nanquantile(frames["projections"][::8].astype(np.float32), _OPEN_BEAM_QUANTILE)))
+    return settings.flat_value
 
 
 def _for_a_sketch(

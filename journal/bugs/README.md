@@ -292,6 +292,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [sweep-drops-closing-flats](engine/sweep-drops-closing-flats.md): A sweep was made without its closing flats
 - [sweep-forgot-the-rows](engine/sweep-forgot-the-rows.md): A sweep forgot a re-run's rows
 - [sweep-mixes-pictures](engine/sweep-mixes-pictures.md): A sweep's folder mixed pictures of other settings
+- [sweep-of-centres-shares-its-stripes](engine/sweep-of-centres-shares-its-stripes.md): A sweep of centres removed the stripes of its middle one from all
 - [test-exposure-makes-flats-dark](engine/test-exposure-makes-flats-dark.md): One long test exposure replaced a Dectris scan's flats, with no warning
 - [tilt-sweep-across-the-upgrade](engine/tilt-sweep-across-the-upgrade.md): A tilt sweep that 0.7.0 queued differs from one made anew: no bug
 - [unfitting-darks-taken-as-zero](engine/unfitting-darks-taken-as-zero.md): A scan that no darks fitted got a dark level of zero

@@ -87,7 +87,7 @@ class Footprint(NamedTuple):
         if settings.helix:  # Its lines pass over all the detector's rows, whose flats are held packed too.
             pixel_bytes = references * (exposure_bytes + settings.bin * settings.row_bytes) + _PIXEL_BYTES * columns
             passed_bytes = settings.helix.rows * pixel_bytes + min(ROWS_AT_ONCE, settings.helix.rows) * judging_bytes
-            is_for_each = origin and origin.asked.sweep and origin.asked.sweep.setting
+            is_for_each = origin and origin.asked.sweep and origin.asked.sweep.has_separate_sums(settings)
             tables_bytes, one_sum_bytes = tables_bytes + passed_bytes, one_sum_bytes + passed_bytes * bool(is_for_each)
         if not (sweep := origin and origin.asked.sweep):
             resident_bytes = max(line_bytes if margins else held_bytes, opening_bytes) + int(_IN_USE * one_sum_bytes)
@@ -95,7 +95,7 @@ class Footprint(NamedTuple):
                 tables_bytes + margins * line_bytes, one_sum_bytes + max(line_bytes, opening_bytes), resident_bytes
             )
         lines = 1 + margins
-        if sweep.setting:  # Each value has a sum, and so margins, of its own. They take turns with the scratch space.
+        if sweep.has_separate_sums(settings):  # And so margins. They take turns with the scratch space.
             return cls(tables_bytes + lines * scratch_bytes, one_sum_bytes + opening_bytes + lines * held_bytes)
         factors_bytes = lines * columns * _FACTORS_BYTES * (parts if settings.ring_strength else bool(parts))
         return cls(tables_bytes + lines * line_bytes + opening_bytes, one_sum_bytes + factors_bytes)

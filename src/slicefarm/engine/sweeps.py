@@ -103,7 +103,7 @@ class Sums:
             parts = list[RunningSum | SectorSum]()
             if one.corrections:
                 center, calibration = (
-                    settings.center if centers else one.center,
+                    one.center,
                     calibration_for(one, rows, bool(exact)),
                 )
                 for run, storey in runs_of_rows(one, rows, threads.count):
@@ -118,7 +118,7 @@ class Sums:
         for some in [slices[first : last + 1] for first, last in runs_of(sorted(exact))] or [slices]:
             if not sweep:
                 begin(some, settings, some)
-            elif not sweep.setting:
+            elif not sweep.has_separate_sums(settings):
                 for alike, _ in equal_runs(_has_shares(settings, sweep.centers[number]) for number in some):
                     centers = [sweep.centers[number] for number in some[alike]]
                     nearest = min(centers, key=lambda center: abs(2 * center + 1 - settings.columns))
@@ -126,9 +126,9 @@ class Sums:
                     begin(some[alike], one, own, centers)
             else:  # Each value needs a sum of its own, with the margins that suit it.
                 for number in some:
-                    one = sweep.at(settings, sweep.values[number])
-                    if found:  # The slices of a sweep have one width.
-                        one = replace(one, center=found[number]).as_wide_as(settings)
+                    one = sweep.at(settings, sweep.numbers[number])
+                    if found or sweep.centers:  # The slices of a sweep have one width.
+                        one = replace(one, center=(found or sweep.centers)[number]).as_wide_as(settings)
                     begin(range(number, number + 1), one, own)
         self._references: list[tuple[FrameKind, np.ndarray]] | None = None
         """Kept until the first projection shows which rows plainly need the exact pass."""

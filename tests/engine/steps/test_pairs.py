@@ -171,6 +171,16 @@ def test_frames_may_come_in_any_portions_and_previews_between_them(threads, corr
     assert sums.close(1).final.image.tobytes() == volume(scan, settings, threads, range(3, 4)).tobytes()
 
 
+@pytest.mark.parametrize("features", [("rings", "phase retrieval"), ("sectors", "closing flats")], ids=str)
+@pytest.mark.parametrize("correction", ["hardening", "shifts"])
+def test_each_centre_of_a_sweep_has_its_own_rings_and_its_closing_flats(threads, correction, features):
+    scan, settings = corrected(scan_with(*features), correction, threads)
+    sweep = Sweep(row=5, centers=(62.5, settings.center) if "rings" in features else (256, settings.center))
+    swept = engine.reconstruct_sweep(settings, scan.read_band, threads, sweep)
+    for center, image in zip(sweep.centers, swept, strict=True):
+        assert image.tobytes() == volume(scan, settings.changed({"center": center}), threads, range(5, 6)).tobytes()
+
+
 @pytest.mark.parametrize("correction", CORRECTIONS)
 @pytest.mark.parametrize(
     "sweep", [Sweep(row=5, centers=(64, 65.8, 67)), Sweep(row=5, setting="tilt_deg", values=(1, 0))]

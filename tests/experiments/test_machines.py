@@ -1,7 +1,6 @@
 import argparse
 import asyncio
 import dataclasses
-import socket
 
 import pytest
 
@@ -12,6 +11,7 @@ from benchmarks.machines.machine import _Machine
 from benchmarks.machines.series import Series
 from benchmarks.observer import Watching
 from benchmarks.workload import Workload
+from slicefarm.local.ports import Ports
 from slicefarm.local.processes import Program
 
 
@@ -40,9 +40,9 @@ class IdleMachine(_Machine):
 
 
 @pytest.mark.slow
-async def test_no_machine_goes_on_to_the_next_run_while_a_node_of_the_last_could_answer_it(tmp_path):
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1] - 4
+async def test_no_machine_goes_on_to_the_next_run_while_a_node_of_the_last_could_answer_it(tmp_path, request):
+    request.addfinalizer((ports := Ports()).close)
+    port = ports.claim_any() - 4
     flags = parser_for("", Workload, Watching, Fault, Series).parse_args([], argparse.Namespace(record=None))
     programs, hosts = (
         [],

@@ -59,3 +59,4 @@ The state machine alone takes 0.66 of a busy machine's core for that load, with 
 
 For the fast series, opening volumes and taking frames are a quarter, audits with third copies a quarter, and results and orders a sixth.
 With a reader for each volume, a second series, other scans and a killed store, the one run at full size ended when one of those scans was refused for lack of stores. The benchmark now counts such refusals.
+A smaller run on four busy cores had 50 volumes of 8 rows a second for 100 s, beside 10 of a second series and a scan every 5 s. Tails were 1.4 s at p99 and reads 0.55 s. The last tail over 2 s came 8 s after the kill, against 5.

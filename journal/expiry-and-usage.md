@@ -17,6 +17,7 @@ Its cost is that scans from before version 8 age from `finalize`. Their `accepte
 
 **A restored ledger forgets a `keep`.** Saving each on the stores, like a deletion, would need another sidecar and its repair. Instead a header names the ledger's epoch in which its `kept` was last right, and any other epoch counts as kept.
 A rare restore then leaves old scans on the disks until somebody says otherwise, which is the safe side.
+A manifest has no age. The first version gave a rebuilt scan that of the cluster, so `keep --undo` deleted it early, as an outside test found. It now ages from the rebuild.
 
 The leader reads all listed headers for each round, and rests twenty times as long. With expiry on, that list no longer grows, so it has no index of its own.
 

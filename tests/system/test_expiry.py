@@ -116,3 +116,19 @@ async def test_a_kept_scan_outlasts_a_ledger_that_has_forgotten_the_keeping(has_
         await client.keep("g/a", False)
         await asyncio.sleep(2)
         assert not await names(client)
+
+
+@simulated()
+async def test_a_scan_that_a_rebuild_brings_back_is_not_as_old_as_the_cluster():
+    (rig := Rig(Layout(), delete_after_s=20)).start()
+    await rig.ready()
+    backup = await back_up(rig, 25)
+    async with rig.client() as client:
+        await run(client, "g/a")
+        await asyncio.sleep(3)
+        lose_the_ledger(rig, backup, has_power=True)
+        rig.start()
+        await client.rebuild()
+        await client.keep("g/a", False)
+        await asyncio.sleep(5)
+        assert await names(client) == {"g/a"}

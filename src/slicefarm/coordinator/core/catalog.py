@@ -321,7 +321,7 @@ class Catalog(CatalogView):
     def take_back(self, scan: Stored, manifest: Record) -> None:
         """An ended scan, as that blob has it. The ledger lacks it, or has only its beginning, from a backup."""
         number = known.header.number if (known := self.entry(scan.name)) else self._next_number()
-        scan.header = replace(scan.header, order=number, number=number, epoch=UNKNOWN_EPOCH)
+        scan.header = replace(scan.header, order=number, number=number, epoch=UNKNOWN_EPOCH, ended_s=self.service.now_s)
         if superseded := self._loaded.get(scan.id):
             superseded.header = replace(superseded.header, phase="deleted")  # So nothing more of it is saved.
         self.free_names.pop(scan.name, None)

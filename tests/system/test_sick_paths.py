@@ -130,3 +130,20 @@ async def test_a_sender_that_is_80_ms_away_has_no_growing_backlog_and_repeats_li
     async with cluster.client() as client:
         assert (await stream(client, "g/far"))["frame"] < 1
     assert len(asked) < 1.02 * 8 * FPS, len(asked)
+
+
+@simulated()
+async def test_a_worker_that_lost_its_rows_is_still_named_once_it_is_heard_again():
+    cluster, _ = await settled()
+    async with cluster.client() as client:
+        sending = asyncio.create_task(stream(client, "g/during"))
+        while not (busy := [worker.name for worker in (await client.cluster()).workers if worker.leases]):
+            await asyncio.sleep(0.5)
+        cluster.pause(busy[0])
+        await asyncio.sleep(4)
+        cluster.resume(busy[0])
+        await asyncio.sleep(1)
+        assert busy[0] in (found := await alarms(client))["worker_lags"] and "worker_down" not in found
+        assert max((await sending).values()) < 3
+        await asyncio.sleep(6)
+        assert not await alarms(client)

@@ -118,6 +118,8 @@ class Worker:
     """When its next report should come, and whether that is overdue. It then gets rows only if no other can."""
     lost_s: float = 0
     """When it is given up on, unless it reports."""
+    lapsed_s: float = -math.inf
+    """When it last lost leases that way."""
     paused_s: float = 0
     """The most by which its reports were lately overdue."""
     is_starved: bool = False

@@ -76,6 +76,7 @@ _WARNINGS = {
         "A store completes transfers far later than the others, so they go elsewhere: {names}.",
         "Check its network and its disk. It gets its share again once it keeps up.",
     ),
+    "worker_lags": ("Rows were taken from {worker} for a silence that has ended.", "Check the network and the load."),
     "slow_link": ("A link is slow: {names}.", "Check its cards, cables and switches, and what else uses it."),
     "repairing": (
         "Some data may be on one machine only, while copies are checked and made again.",

@@ -18,6 +18,8 @@ from slicefarm.model.messages.workers import WorkerReport
 
 _NEARLY_FULL = 0.1
 """Of a store's space is free."""
+_LAPSE_S = 7.0
+"""A worker whose large packets are lost is heard again as soon as it has no rows to report."""
 _GREETED_AFTER_S = 2.5
 """A store that has been up for so long has been tried again by all that could not reach it before."""
 
@@ -72,6 +74,7 @@ def judge(farm: Farm, leader: str) -> Health:
         "store_trouble": [f"{name}: {why.rstrip('.')}." for name, why in troubled.items()],
         "out_of_reach": [f"{peer} by {node}" for node, lacked in cut.items() for peer in sorted(lacked)],
         "store_lags": [f"{name} for {finder}" for name, finder in sorted(lagging.items()) if name in up],
+        "worker_lags": sorted(w.report.name for w in fleet.workers_in_use() if fleet.now_s - w.lapsed_s < _LAPSE_S),
         "moved_store_runs": [
             f"{node.name} at {node.url}" for node, at_s in fleet.old_selves.items() if fleet.now_s - at_s < STORE_LOST_S
         ],

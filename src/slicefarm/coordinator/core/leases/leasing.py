@@ -90,6 +90,7 @@ class Leasing:
                 )
                 self._note_death(worker, list(worker.leases.values()))
                 worker.leases.clear()
+                worker.lapsed_s = self._fleet.now_s
             for task in [task for task in worker.leases if not self._catalog.leasable[task.scan_id].needs(task)]:
                 del worker.leases[task]
 

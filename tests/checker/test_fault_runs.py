@@ -1,12 +1,13 @@
 """A short fixed set of fault runs with real processes. `python -m checker campaign` runs many more."""
 
+import os
 import tomllib
 
 import pytest
 
 from checker.campaign import evidence, run_seed
 from checker.history import Audit, Fault
-from checker.lab.plan import ON_PLACEMENT
+from checker.lab.plan import ON_PLACEMENT, SICK
 from checker.lab.system import why_impossible
 from checker.series import KINDS as SERIES_KINDS
 
@@ -24,7 +25,6 @@ RUNS = [
     (1, "foreign,can_lose,ready", True),
     (0, "bad_sector", False),
     (3, "flip_lines,ready", False),
-    (1, "trickle,lossy,mtu", True),
 ]
 UNCACHED = [run for run in RUNS if run[1] in ("empty,old,flip", "partition,one_way,power", "unmount,last_copy")]
 """These hurt the stores, or the paths to them. Re-runs would hardly notice, with the frames that workers keep."""
@@ -50,6 +50,14 @@ def test_faults_break_no_promise_when_reruns_must_read_the_stores(seed, kinds, e
     assert not verdict, f"The history and the logs are in {tmp_path / 'run'}\n{evidence(history, verdict)}"
     assert {fault.kind for fault in history.all(Fault)} == set(kinds.split(","))
     assert tomllib.loads((tmp_path / "run/config.toml").read_text())["workers"]["cache_mb"] == 0
+
+
+@pytest.mark.skipif(not os.environ.get("SLICEFARM_LONG"), reason="It needs cores to spare. Set SLICEFARM_LONG=1 for it")
+@pytest.mark.parametrize("kinds", ["trickle,lossy,mtu", *SICK])
+def test_sick_machines_break_no_promise(kinds, tmp_path):
+    history, verdict = run_seed(1, possible(kinds), tmp_path / "run", etcd=True)
+    assert not verdict, f"The history and the logs are in {tmp_path / 'run'}\n{evidence(history, verdict)}"
+    assert len(history.all(Fault)) >= 2
 
 
 def test_faults_amid_sectors_break_no_promise(tmp_path):

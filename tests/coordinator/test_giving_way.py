@@ -139,3 +139,14 @@ async def test_the_successor_takes_over_before_other_standbys_but_only_after_the
     assert not fence.holds_read_lease
     for other in others:
         other.cancel()
+
+
+async def test_a_standby_that_has_outrun_the_leader_waits_only_for_its_read_lease():
+    fence = await Standby(ledger := MemoryLedger(), "a", Mock()).win()
+    winning = asyncio.create_task((standby := Standby(ledger, "b", Mock())).win())
+    await asyncio.sleep(0.3)
+    standby.relieve("a")
+    await fence.commit(Write({}))
+    began_s = time.monotonic()
+    await winning
+    assert not fence.holds_read_lease and time.monotonic() - began_s < SILENCE_S

@@ -7,6 +7,7 @@ import pytest
 from checker.lab.layout import Layout
 from checker.sim.kernel import kernel
 from checker.sim.network import Fault, network
+from checker.sim.smoke import Scan
 from slicefarm.ledger.trials import Trials
 from tests.simulated import simulated, started
 from tests.system.test_sick_nodes import COORDINATORS, alarms, leaders, settled
@@ -84,7 +85,7 @@ async def test_nobody_is_outrun_by_trouble_that_is_not_its_own_network(trouble):
     async def keep_pausing(chance):
         while "pause" in trouble:
             names = LEDGERS if trouble == "members pause" else [chance.choice([leader, *LEDGERS])]
-            for step, most_s in ((cluster.pause, 0.45), (cluster.resume, 0.15)):
+            for step, most_s in ((cluster.pause, 1.0), (cluster.resume, 0.15)):
                 for name in names:
                     step(name)
                 await asyncio.sleep(chance.uniform(0, most_s))
@@ -95,3 +96,17 @@ async def test_nobody_is_outrun_by_trouble_that_is_not_its_own_network(trouble):
     await asyncio.sleep(30)
     pausing.cancel()
     assert not outrun
+
+
+@simulated()
+async def test_readers_are_sent_past_a_store_that_the_ledger_answers_late():
+    cluster, _ = await settled()
+    async with cluster.client() as client:
+        await (scan := Scan("g/read", rows=24)).send(client)
+        await scan.check(client)
+        network.add(Fault(sources=LEDGERS, targets=["store-0"], delay_s=0.22))
+        await asyncio.sleep(4)
+        began_s = kernel.now
+        for row in range(24):
+            await client.slice(scan.name, row)
+        assert kernel.now - began_s < 1, kernel.now - began_s

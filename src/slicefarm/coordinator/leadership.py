@@ -164,6 +164,11 @@ class Standby:
         self.trouble: Problem | None = None
         """Why it did not serve the last read."""
         self.leader_changed, self._complaints = Bell(), Complaints(log)
+        self._relieves_until: dict[str, float] = {}
+
+    def relieve(self, leader: str) -> None:
+        """It is about to give way to this standby, and may be too sick to say so in its beat."""
+        self._relieves_until[leader] = time.monotonic() + 2 * SILENCE_S
 
     async def win(
         self,
@@ -175,7 +180,7 @@ class Standby:
         """Watches the beat, and returns once this coordinator has taken over."""
         mine = Beat(self._name, secrets.token_hex(8), 0, self._url)
         claim, seen, felt, beats_owed = msgspec.msgpack.encode(mine), None, None, 0
-        answered_at = due = time.monotonic()
+        answered_at = due = seen_at = time.monotonic()
         earliest, may_wait_s = answered_at + hold_back_s, 0.0
         while True:
             with self._complaints.noting("Cannot watch the leader in the ledger"):
@@ -192,10 +197,11 @@ class Standby:
                     felt, due = pulse, max(due, answered_at + SILENCE_S)
                 if value != seen:
                     self._preparation.abandon()
-                    seen, beats_owed = value, max(0, beats_owed - 1)
+                    seen, seen_at, beats_owed = value, answered_at, max(0, beats_owed - 1)
                     alive_at = answered_at if not beats_owed else previous_at if stalled else -math.inf
-                    due = -math.inf if holder.successor == self._name else max(due, alive_at + SILENCE_S)
-                    due = max(due, answered_at + _AFTER_STALL_S)
+                    due = max(due, alive_at + SILENCE_S, answered_at + _AFTER_STALL_S)
+                if holder.successor == self._name or answered_at < self._relieves_until.get(holder.coordinator, 0):
+                    due = seen_at + _AFTER_STALL_S
                 # Our own name and address mean an earlier life of ours: we hold its port. Until we have read ahead,
                 # we still wait our turn, since a standby would serve sooner.
                 has_ended = (holder.coordinator, holder.url) == (self._name, self._url) and (not value or is_prepared())

@@ -94,7 +94,13 @@ class _Coordinator:
         self._loader = Loader(ledger)
         self._standby = Standby(ledger, name, self._loader, node_named(config.coordinators, name).url)
         self.turns, self.forwarder = Turns(), Forwarder(config, session, self._standby)
-        self.trials = Trials(config, name, lambda: config.membership.coordinators, self._require_able)
+        self.trials = Trials(
+            config,
+            name,
+            lambda: config.membership.coordinators,
+            self._require_able,
+            take_over_from=self._standby.relieve,
+        )
         ledger.watching = self.trials.expecting_answer
         self._roll_caller = RollCaller(
             *(config, name, session, lambda: self._standby.heard_at, self._is_prepared, lambda: ledger.disk_hangs),
@@ -236,6 +242,8 @@ class _Coordinator:
         async def handle(request: web.Request) -> web.Response:
             if not (term := self._term):
                 try:
+                    if self.trials.is_outrun:
+                        raise unavailable("This coordinator's network is far slower than another's. Ask that one.")
                     return await self.forwarder.forward(request)
                 except Problem as problem:
                     if problem.status != 503 or not (term := await self._own_term_for(request)):

@@ -39,7 +39,7 @@ _FIRST_RACE_S, _SECOND_RACE_S, _REST_S = 0.075, 0.25, 0.15
 _STEP_S = 0.0025
 """Its own races are timed by counting sleeps. A busy or paused event loop stretches those as it does the echoes."""
 _TIMES_QUICKER, _LONGEST_GAP_S = 5, 0.125
-_ANSWER_S, _CHALLENGE_S, _REMEMBERED_S = 1.5, 3.0, 7.0
+_ANSWER_S, _CHALLENGE_S, _REMEMBERED_S, _SOUND_FOR_S = 1.5, 3.0, 7.0, 15.0
 _GREET_EVERY_S, _GREET_AGAIN_S = 20.0, 1.0
 
 
@@ -72,6 +72,8 @@ class Trials:
         self._running, self._late, self._unanswered = asyncio.Event(), asyncio.Event(), Bell()
         self._doubted, self._doubted_until = Bell(), -math.inf
         self._paths, self._rival, self._was_outrun, self.outrun_at = Paths(), "", Bell(), -math.inf
+        self._slow_at = -math.inf
+        """When it last lost, and no rival did better. Where all links are full, each is idle now and then."""
         self._challenges, self._challenged = dict[str, _Challenge](), Bell()
 
     @property
@@ -106,7 +108,7 @@ class Trials:
     async def run(self) -> None:
         async with node_session(self._config) as self._session, contextlib.AsyncExitStack() as self._opened:
             self._running.set()
-            greeting = keep_one_for_each(self._config.membership, self._rivals, self._keep_greeting)
+            greeting = keep_one_for_each(self._config.membership, self._ways, self._keep_greeting)
             await run_together(self._keep_judging(), self._keep_prodding(), self._keep_echoing(), greeting)
 
     async def _keep_prodding(self) -> NoReturn:
@@ -135,19 +137,23 @@ class Trials:
         if not (self._rivals() and await self._race(_FIRST_RACE_S)):
             return None
         rivals = await _first(1, {rival: self._ask(rival, "/challenge", self._name) for rival in self._rivals()})
-        echo_s = rivals and await self._race(_SECOND_RACE_S)
-        return rivals[0] if echo_s and await self._ask(rivals[0], "/lost", (self._name, echo_s)) else None
+        if not (echo_s := await self._race(_SECOND_RACE_S)):
+            return None
+        if rivals and await self._ask(rivals[0], "/lost", (self._name, echo_s)):
+            return rivals[0]
+        self._slow_at = self._slow_at if self.lags else time.monotonic()
+        return None
 
     def _note_verdict(self, rival: str) -> None:
         if not self.is_outrun:
             log.warning("This node's network is far slower than that of %s.", rival, extra={"event": "outrun"})
-        self._rival, self.outrun_at = rival, time.monotonic()
+        self._rival, self.outrun_at, self._slow_at = rival, time.monotonic(), -math.inf
         self._paths.strike(self._name, self.outrun_at, 0)
         self._was_outrun.ring()
 
     async def _race(self, within_s: float) -> float | None:
         """If it loses, returns the least that an echo takes. Members that refuse say nothing about the network."""
-        counts = Counter({self._name: _ECHOES})
+        counts, began_s = Counter({self._name: _ECHOES}), time.monotonic()
 
         async def swap() -> None:
             if await self._swap(_ECHOES, counts):
@@ -157,7 +163,7 @@ class Trials:
             for _ in range(round(within_s / _STEP_S)):
                 await asyncio.sleep(_STEP_S)
             done = sorted((counts[member.name] for member in self._config.membership.ledgers), reverse=True)
-            return within_s / (1 + done[len(done) // 2])
+            return (time.monotonic() - began_s) / (1 + done[len(done) // 2])
 
         return await run_together(swap(), run_out())
 
@@ -189,6 +195,8 @@ class Trials:
 
     async def _accept_challenge(self, asker: str) -> bool:
         self._require_able()
+        if time.monotonic() < self._slow_at + _SOUND_FOR_S:
+            return False
         if is_accepted := await self._swap(1, Counter([self._name]), asker):  # It may have to open its connections.
             self._challenges[asker] = _Challenge(time.monotonic(), time.monotonic(), [])
             self._challenged.ring()
@@ -214,10 +222,15 @@ class Trials:
         self._take_over_from(asker)
         return True
 
-    async def _keep_greeting(self, rival: Node) -> NoReturn:
-        """A broken path may pass a call, but not a handshake."""
+    def _ways(self) -> list[tuple[Node, bool]]:
+        members = [member for member in self._config.membership.ledgers if member.name != self._name and self._rivals()]
+        return [*((rival, False) for rival in self._rivals()), *((member, True) for member in members)]
+
+    async def _keep_greeting(self, way: tuple[Node, bool]) -> NoReturn:
+        """A broken path may pass a call but not a handshake, and a wait for a handshake must lose no race."""
         while True:
-            if await self._ask(rival, "", None):
+            with contextlib.suppress(Problem):
+                await self._connection(*way).call("", None, bool, _ANSWER_S)
                 await self._unanswered.wait(_GREET_EVERY_S)
             await asyncio.sleep(_GREET_AGAIN_S)
 
@@ -225,8 +238,7 @@ class Trials:
         try:
             return await self._connection(rival).call(path, message, bool, timeout_s)
         except Problem:
-            if path:
-                self._unanswered.ring()
+            self._unanswered.ring()
             return False
 
     def _rivals(self) -> list[Node]:

@@ -92,6 +92,7 @@ async def _serve(config: ClusterConfig, node: StoreNode, viewing: Channel) -> No
             open_ledger(config, node, node.zone) as ledger,
             contextlib.aclosing(LeaderClient(session, config, node.zone)) as leader,
         ):
+            ledger.watching = outbox.timing_ledger
             stores, committer = Stores(session, config, node.zone), Committer(ledger, outbox, config.membership)
             disk.version = lambda: stores.handshake.version
             writer = CopyWriter(node, disk, stores, Drains(ledger.transact, config.membership.change), write_pool)

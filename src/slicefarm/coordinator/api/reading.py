@@ -195,10 +195,10 @@ def redirect(
     held = Counter(store for other in others.values() for store in other.holders)
 
     def rank(name: str) -> tuple[bool, bool, int, float]:
-        is_doubtful = name in fleet.lagging or not fleet.stores[name].hears_us
+        is_doubtful = fleet.is_doubtful(name, beside=holders)
         return fleet.stores[name].node.zone != "tier", is_doubtful, -held[name], random.random()
 
-    holders.sort(key=rank)
+    holders = sorted(holders, key=rank)
     beside = [blob_name(p, r.digest) for p, r in others.items() if holders[0] in r.holders or not r.holders]
     name, archived = blob_name(place, record.digest), not record.holders
     link = Link(scan_id, name, holders, dict(headers), size, archived, None if packed_with is None else beside)

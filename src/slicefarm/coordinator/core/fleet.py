@@ -46,6 +46,7 @@ _OVERDUE_S = 1.1
 """An idle worker is missed so long after its hold, if that is later than a lease. Health must show it within 4 s."""
 _CROWDING_S, _FEW_BYTES, _LEAST_CROWDING = 0.8, 4e6, 1.1
 _LAGGING_CROWDING = 10.0
+_LEDGER_LATE_S, _TIMES_LATER = 0.12, 3
 _PAUSES_FADE_S = 15.0
 _GATHERING_S = 1.5
 """A live scan's newest frames wait about so long to be heard of, and to fill a chunk."""
@@ -437,6 +438,12 @@ class Fleet:
     def is_up(self, name: str) -> bool:
         store = self.stores.get(name)
         return bool(store and store.report and self.now_s - store.heard_s <= STORE_DOWN_S)
+
+    def is_doubtful(self, name: str, beside: Iterable[str]) -> bool:
+        """Whether a reader should try another of these stores first."""
+        late_s = {it: report.ledger_late_s if (report := self.stores[it].report) else 0 for it in (name, *beside)}
+        is_outrun = late_s[name] > max(_LEDGER_LATE_S, _TIMES_LATER * min(late_s.values()))
+        return is_outrun or name in self.lagging or not self.stores[name].hears_us
 
     def excused_stores(self) -> set[str]:
         """Those that are silent, and may just be rebooting. Draining one says that it is not."""

@@ -88,6 +88,8 @@ class StoreReport(msgspec.Struct, frozen=True, kw_only=True):
     """Those two are left out, since they are as before."""
     lagging: frozenset[str] = frozenset()
     """The stores at which its transfers keep being outrun."""
+    ledger_late_s: float = 0
+    """Its slowest call to the ledger, which fades within seconds. Each of its readers waits for such a call."""
     members: str = ""
     """The digest of the `Changes` that it knows."""
     node: StoreNode | None = None

@@ -6,10 +6,11 @@ import functools
 import io
 import itertools
 import logging
+import math
 import secrets
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 
@@ -32,7 +33,7 @@ from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.saving.copies import CopyWriter
 
 _LEAST_GAP_S = 0.02
-_QUIET_S = 2.0
+_QUIET_S, _LATENESS_FADES_S = 2.0, 4.0
 _TIME_LINK_EVERY_S, _TIMED_BYTES = 4.0, 1 << 18
 _MOST_UNREPORTED = 20_000
 """Frames. The leader finds older ones in the ledger."""
@@ -52,6 +53,7 @@ class Outbox:
         self._written_at: dict[str, float] = {}
         self.has_news, self.unhurried = asyncio.Event(), frozenset[str]()
         self.complaints, self.ledger_trouble = Complaints(logging.getLogger(__name__)), ""
+        self._ledger_late = 0.0, 0.0
 
     def now(self) -> Moment:
         return self.clocks.at(time.monotonic())
@@ -59,6 +61,20 @@ class Outbox:
     def note_ledger(self, trouble: str) -> None:
         """Without the ledger, a store takes no frame and serves no reader."""
         self.ledger_trouble = trouble
+
+    @contextlib.contextmanager
+    def timing_ledger(self, may_wait_s: float) -> Iterator[None]:
+        due_s = time.monotonic() + may_wait_s
+        try:
+            yield
+        finally:
+            if (late_s := time.monotonic() - due_s) >= self.ledger_late_s:
+                self._ledger_late = late_s, time.monotonic()
+
+    @property
+    def ledger_late_s(self) -> float:
+        late_s, at_s = self._ledger_late
+        return late_s * math.exp((at_s - time.monotonic()) / _LATENESS_FADES_S)
 
     def frames_saved(
         self, scan_id: str, records: dict[str, Record], just_now: bool = False, acquisition: str | None = None
@@ -141,6 +157,7 @@ async def keep_reporting(
             sent_at=outbox.now(),
             reaches=frozenset(stores.greeter.reached | leader.greeter.reached),
             answering=stores.greeter.answering | leader.greeter.answering | {node.name},
+            ledger_late_s=outbox.ledger_late_s,
             lagging=stores.paths.lagging,
             members=stores.members.digest,
             node=node,

@@ -31,7 +31,7 @@ class Etcd:
         return Committed()
 
     async def health(self):
-        return Health(self.leader, header=Header(member_id=1))
+        return Health(self.leader, header=Header(member_id=1, raft_term=len(self.campaigns)))
 
     async def metrics(self):
         syncs = time.monotonic() // max(0.05, self.sync_s)
@@ -71,7 +71,7 @@ async def test_the_others_stand_for_election_in_turn_if_the_leader_is_outrun(mem
     member.leader, member.behind = leader, behind
     await member.be_doubted(0.5)
     member.lead.take_over_from("b")
-    await asyncio.sleep(0.2)
+    await asyncio.sleep(0.3)
     assert member.campaigns == campaigns and member.leader != 2
     await member.be_doubted(3)
     assert member.campaigns == campaigns

@@ -17,7 +17,7 @@ from slicefarm.net.tls import memory_file
 
 _TIMEOUT_NOW = 14
 """The type of Raft's message. Its next fields are the receiver, the sender and the term."""
-_TIMEOUT_S = 0.5
+_TIMEOUT_S = 1.0
 
 
 async def start_campaign(seat: Seat, own: Health, keys: Keys) -> None:

@@ -14,7 +14,7 @@ from typing import NoReturn
 
 from slicefarm.ledger.etcd import rules
 from slicefarm.ledger.etcd.campaigns import start_campaign
-from slicefarm.ledger.etcd.gateway import Metrics
+from slicefarm.ledger.etcd.gateway import Health, Metrics
 from slicefarm.ledger.etcd.keyspace import Keyspace
 from slicefarm.ledger.etcd.peers import Peers
 from slicefarm.ledger.etcd.process import Child
@@ -24,7 +24,7 @@ from slicefarm.net.loops import Bell
 
 log = logging.getLogger(__name__)
 
-_DOUBTED_S, _LOOK_S, _SYNCING_S, _ELECTION_S = 1.5, 0.1, 0.25, 0.12
+_DOUBTED_S, _LOOK_S, _SYNCING_S, _ELECTION_S = 1.5, 0.1, 0.25, 0.15
 
 
 class Lead:
@@ -57,9 +57,21 @@ class Lead:
         for seat in sorted(others, key=lambda seat: seat.id != health.header.member_id):
             with contextlib.suppress(Problem):
                 await start_campaign(seat, health, self._child.keys)
-                await asyncio.sleep(_ELECTION_S)
-            if (health := await gateway.health()).leader not in (0, former):
+                health = await self._outcome_of_election(health)
+            if health.leader not in (0, former):
                 return
+
+    async def _outcome_of_election(self, before: Health) -> Health:
+        """Its time runs only once it has begun, since two that overlap would split the vote."""
+        until_s = time.monotonic() + _DOUBTED_S / 2
+        while (health := await self._child.gateway.health()).leader in (
+            0,
+            before.leader,
+        ) and time.monotonic() < until_s:
+            if health.header.raft_term > before.header.raft_term:
+                until_s = min(until_s, time.monotonic() + _ELECTION_S)
+            await asyncio.sleep(_LOOK_S / 5)
+        return health
 
     async def hand_over_if_slow(self, sync_s: float) -> None:
         """Raises unless this member leads."""

@@ -28,7 +28,7 @@ _FIRST_GUESS_BYTES_PER_S = 5e6
 _MOST_HEDGES, _MOST_DEBT, _HEDGES_AN_ANSWER = 4.0, 12.0, 0.01
 _DELAYS_BEYOND_THE_BUDGET, _WAIT_IN_DEBT_S = 4, 1.5
 """One at a time is then hedged on credit, since a stuck path brings no answers that would refill it."""
-_OUTRUN, _MUCH_QUICKER = 3, 8
+_OUTRUN, _MUCH_QUICKER, _OVERTAKEN_S = 3, 8, 0.7
 
 ON_UPLOAD = ContextVar[Callable[[], None]]("on_upload", default=lambda: None)
 """A request calls it whenever more of its body has left."""
@@ -195,8 +195,9 @@ class Hedger:
         if self._shares_a_link and not self.paths.strikes(attempt.peer) and took_s < _MUCH_QUICKER * overtaking_s:
             waited_s = now_s - attempt.moved_s
         delay_s = self.delay_s(attempt.size_bytes, attempt.peer, attempt.is_trial)
-        if not self._has_since_completed(attempt):  # What is usual may be from a time when all paths were held up.
-            delay_s = min(delay_s, max(self._least_delay_s, _MUCH_QUICKER * overtaking_s))
+        # What is usual may be from a time when all paths were held up.
+        if attempt.size_bytes and not self._has_since_completed(attempt):
+            delay_s = min(delay_s, max(min(self._least_delay_s, _OVERTAKEN_S), _MUCH_QUICKER * overtaking_s))
         return waited_s / delay_s
 
     def _overtaking_s(self, attempt: _Attempt) -> float:

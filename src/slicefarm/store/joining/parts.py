@@ -29,7 +29,7 @@ from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.receiving.receiver import BATCH_PATH, Receiver
 from slicefarm.store.saving.copies import CopyWriter
 
-_PEER_TIMEOUT_S, _LOOK_AGAIN_S = 2.0, 0.1
+_PEER_TIMEOUT_S, _STRUCK_PEER_TIMEOUT_S, _LOOK_AGAIN_S = 2.0, 0.4, 0.1
 _UNUSED_S = 30.0
 _CATCH_UP_BYTES, _CATCH_UP_LANES = 1 << 24, 8
 """What a peer lacks goes in a request for so much of the slices' pixels. One connection may be far from the limit."""
@@ -143,11 +143,13 @@ class PartService:
                     await self._write_there(peer, batch, there) if peer and not self._stores.is_down(peer) else None
 
         self._require_room(batch)
-        copying = asyncio.create_task(copy())
+        copying, began_s = asyncio.create_task(copy()), time.monotonic()
         try:
             here = await self._write_here(batch)
             while not (copying.done() or self._stores.is_down(peer)):
                 await asyncio.wait([copying], timeout=_LOOK_AGAIN_S)
+                if self._stores.paths.strikes(peer) and time.monotonic() > began_s + _STRUCK_PEER_TIMEOUT_S:
+                    break
         finally:
             copying.cancel()
         return {part: Kept(here[part].holders + there.get(part, Kept()).holders) for part in batch.parts}

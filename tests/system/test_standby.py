@@ -9,6 +9,7 @@ import requests
 from tests.system.commands import slicefarm, succeeds
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import random_scan
+from tests.waiting import eventually
 
 
 def test_a_standby_answers_as_the_leader_does_over_one_connection_that_outlives_impatient_clients(start_farm):
@@ -23,6 +24,7 @@ def test_a_standby_answers_as_the_leader_does_over_one_connection_that_outlives_
         connections = psutil.Process(farm.nodes[f"coordinator-{1 - index}"]["pid"]).net_connections()
         return [each.laddr for each in connections if each.raddr and leader.endswith(f":{each.raddr.port}")]
 
+    eventually(lambda: len(to_the_leader()) >= 2)  # The other is for `Trials`, and stays open too.
     before = to_the_leader()
     for _ in range(10):
         with contextlib.suppress(requests.Timeout):
@@ -35,7 +37,7 @@ def test_a_standby_answers_as_the_leader_does_over_one_connection_that_outlives_
     huge = live.settings | {"rows": 8192, "columns": 8192, "fps": 1e6, "deadline_s": 1}
     refusal = farm.ask("PUT", scan_path("a/huge"), json=huge)
     assert problem_code(refusal, 429) == "overloaded" and refusal.json()["resource"] and refusal.headers["Retry-After"]
-    assert to_the_leader() == before and len(before) == 1
+    assert to_the_leader() == before and len(before) == 2
 
 
 def test_ready_waits_for_a_standby_that_hangs(start_farm):

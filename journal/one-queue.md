@@ -38,7 +38,7 @@ What a scan has lost is in its header in steps of 0.25 s, which is at most eight
 Fourteen scans of random shapes, rates and deadlines were offered to three or six workers of `BusyStage`, half of the time with short memory. Each seed ran again with only its first one, three and six scans, and the tails were compared.
 
 - **The fluid hid the busiest worker.** A live scan had all its rows on one of three workers, and took 47% of it. Seven later scans passed it, each at almost no cost to the cluster as a whole, and it lost 2.8 s. Losses are now forecast as if all scans' busiest worker were the same.
-- **Sums that have not begun are not free to evict.** A scan whose flats came last lost its memory for nothing, got it back on half the workers, and had twice the tail. So a sending scan is not passed for its memory, and the last in the queue gives its memory up first.
+- **Sums that have not begun are not free to evict.** A scan whose flats came last lost its memory for nothing, got it back on half the workers, and had twice the tail. And in `overload --scarce memory` four scans passed one that had no memory yet, and cost it 3.4 s. So a sending scan is not passed while memory is short, and the last in the queue gives its memory up first.
 - **Early parts were in no forecast.** The rescues made up for that. The likely outlook now has them, so it sees what passing costs a scan whose sectors fill the link.
 - **A store's CPU serves frames in no order.** And a detector with eight connections does not catch up as a fluid would: on slow disks, a rush of short scans passed it and cost it 2.3 s. So no scan whose frames would have to wait passes a sender.
 

@@ -405,3 +405,22 @@ def test_a_rush_of_other_groups_scans_delays_no_long_scan_or_rerun(is_rerun):
         return stage.farm.fleet.now_s
 
     assert ended_s(10) <= ended_s(0) + 2
+
+
+def test_no_scan_passes_one_that_is_sending_and_still_waits_for_memory():
+    stage = BusyStage(4, gups=0.5, memory_gb=0.002)
+    early = [stage.stream(f"g/{number}", settings(96, 128, 300, fps=40)) for number in range(3)]
+    stage.run(1)
+    assert not stage.farm.fleet.leases_by_scan()[early[-1].id]
+    rush = [stage.stream(f"h/{number}", settings(96, 128, 300, fps=1000)) for number in range(4)]
+    assert stage.farm.catalog.active() == early + rush
+
+
+@pytest.mark.parametrize(("disk_bytes_per_s", "first"), [(1e9, "h/burst"), (4e6, "g/live")])
+def test_a_burst_passes_a_scan_that_is_sending_only_if_the_disks_take_both_at_once(disk_bytes_per_s, first):
+    stage = BusyStage(4, gups=50)
+    stage.farm.fleet.meters.disks_probed(disk_bytes_per_s)
+    stage.stream("g/live", settings(64, 96, 300, fps=20))
+    stage.run(1)
+    stage.stream("h/burst", settings(64, 96, 300, fps=1000))
+    assert names(stage)[0] == first

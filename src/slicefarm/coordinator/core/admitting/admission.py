@@ -132,7 +132,7 @@ class Admission:
         with self._notes.surviving("forecasting"):
             outlooks = self._all_outlooks(scan, queue)
             place = self.place_of(scan, queue)
-            if any(outlook.late_s([*place.ahead, scan]) > 0 for outlook in outlooks):
+            if place.is_late:
                 raise self._too_late([*place.ahead, scan], outlooks)
             self._check_archive([*place.ahead, scan], outlooks[0])
             if self._config.group_share < 1:

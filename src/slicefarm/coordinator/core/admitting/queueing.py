@@ -9,7 +9,7 @@ A scan that does not do as it was forecast gets its place again by the same rule
 
 import functools
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 
 from slicefarm.coordinator.core.admitting.outlook import LUCKS, Luck, Outlook
@@ -24,7 +24,9 @@ from slicefarm.model.scan import MAX_DEADLINE_S
 
 _SURE_SHARE = 0.75
 """Delays are forecast on this share of the cluster, since it may be slower than it was measured."""
-_UNFELT_S = 0.1
+_UNFELT_S, _FAR_SLOWER = 0.1, 4
+_CRUMB = 0.01
+"""Of the memory. So little may be left between the rows of a scan that wants it all."""
 _STEP_S = 0.25
 """Headers have a scan's delay in such steps, so that few of those who pass it cause a write."""
 
@@ -33,6 +35,7 @@ _STEP_S = 0.25
 class Place:
     ahead: list[Queued]
     behind: list[Queued]
+    is_late: bool
     ends_in_s: float
     delays_s: Mapping[Queued, float]
     """What some of those behind will have lost to all later scans."""
@@ -53,31 +56,35 @@ class Queueing:
         self._queue, self._others = queue, [other for other in queue if other is not scan]
         self._is_new = len(self._others) == len(queue)
         self._was_at = len(queue) if self._is_new else queue.index(scan)
-        self._waited_s = functools.cache(waited_s)
+        self._waited_s = functools.cache(lambda each: 0 if each is scan and self._is_new else waited_s(each))
 
     def place(self) -> Place:
         """It moves up from the back, and keeps each step that is worth taking. It may be late even there."""
         scan, others, delays_s = self._scan, self._others, dict[Queued, float]()
-        first = next((at for at in range(len(others)) if self._ends_later(at)), len(others))
         place = len(others)
         for at in reversed(range(len(others))):
             if self._may_surely_pass(at):
                 place = at
                 continue
-            is_needed = self._late_s([*others[: at + 1], scan]) > 0
-            if (at < first and not is_needed) or self._holds_up_its_frames(at):
+            is_needed = self._is_late_at(at + 1)
+            if not (is_needed or at >= self._first_to_end_later) or self._makes_late(at) or self._starves(at):
                 break
             loss_s, gain_s = self._loss_and_gain_s(at)
             if not self._may_take_from(at, is_needed):
                 lost_s = others[at].delayed_s  # One that it had passed before has been charged for that.
                 delays_s[others[at]] = lost_s + loss_s if at < self._was_at else max(lost_s, loss_s)
-            if delays_s.get(others[at], 0) > DELAY_S or self._makes_late(at):
+            if delays_s.get(others[at], 0) > DELAY_S:
                 break
             if is_needed or self._keeps_place_before(at) or (self._ends_later(at) and loss_s <= gain_s + _UNFELT_S):
                 place = at
         ahead, behind = others[:place], others[place:]
         ends_in_s = self._likely.forecasts([*ahead, scan])[-1].finish_s if scan.has_deadline else MAX_DEADLINE_S
-        return Place(ahead, behind, ends_in_s, {other: delays_s[other] for other in behind if other in delays_s})
+        delays_s = {other: delays_s[other] for other in behind if other in delays_s}
+        return Place(ahead, behind, self._is_late_at(place), ends_in_s, delays_s)
+
+    @functools.cached_property
+    def _first_to_end_later(self) -> int:
+        return next(filter(self._ends_later, range(len(self._others))), len(self._others))
 
     def _ends_later(self, at: int) -> bool:
         """Each is taken alone, and scans of about one length keep their order."""
@@ -102,42 +109,51 @@ class Queueing:
     def _may_surely_pass(self, at: int) -> bool:
         """A short cut for long queues, which needs no forecast of the two in either order."""
         if self._keeps_place_before(at):
-            return self._late_s(self._queue[: at + 2]) <= 0
-        other = self._others[at]
-        has_a_day = self._scan.has_deadline and not other.has_deadline
-        return has_a_day and self._waited_s(other) + self._one_by_one_s < _SURE_SHARE * MAX_DEADLINE_S
+            return not any(late_s > 0 for late_s in self._late_s(self._queue[: at + 2]))
+        return self._scan.has_deadline and self._has_time_for_all(self._others[at])
+
+    def _has_time_for_all(self, scan: Queued) -> bool:
+        """It has no deadline, and would be in time even if the scans ran one by one, and far more slowly."""
+        return not scan.has_deadline and self._one_by_one_s < (MAX_DEADLINE_S - self._waited_s(scan)) / _FAR_SLOWER
 
     @functools.cached_property
     def _one_by_one_s(self) -> float:
-        return sum(self._outlook("lost_now").forecasts([each])[-1].finish_s for each in (*self._others, self._scan))
+        return sum(map(self._alone_s, (*self._others, self._scan)))
 
-    def _late_s(self, scans: list[Queued]) -> float:
-        """The last one's, with the worst kind of bad luck."""
-        waited_s = 0 if self._is_new and scans[-1] is self._scan else self._waited_s(scans[-1])
-        return max(self._outlook(luck).late_s(scans, waited_s) for luck in LUCKS)
+    def _is_late_at(self, place: int) -> bool:
+        is_sure = not self._scan.unsaved and self._has_time_for_all(self._scan)
+        return not is_sure and any(late_s > 0 for late_s in self._late_s([*self._others[:place], self._scan]))
 
-    def _holds_up_its_frames(self, at: int) -> bool:
-        """Where stores are short, their CPU keeps no order, and a detector that has waited is slow to catch up."""
-        if not (other := self._others[at]).unsaved or other.has_stopped or at >= self._was_at:
-            return False
-        waits_s = self._likely.forecasts([*self._others[: at + 1], self._scan])[-1].saving_waits_s
-        is_held_up = self._fleet.meters.stores_are_busy and other.arrival.is_slipping
-        return bool(self._scan.unsaved) and (is_held_up or sum(waits_s.values()) > _UNFELT_S)
+    def _late_s(self, scans: list[Queued]) -> Iterator[float]:
+        """The last one's, with each kind of luck. Under overload the first is enough for a refusal."""
+        return (self._outlook(luck).late_s(scans, self._waited_s(scans[-1])) for luck in LUCKS)
 
     def _makes_late(self, at: int) -> bool:
         *ahead, other = self._others[: at + 1]
-        return self._late_s([*ahead, self._scan, other]) > max(0, self._late_s([*ahead, other]) + _UNFELT_S)
+        pairs = zip(self._late_s([*ahead, other]), self._late_s([*ahead, self._scan, other]), strict=True)
+        return any(after_s > max(0, before_s + _UNFELT_S) for before_s, after_s in pairs)
+
+    def _starves(self, at: int) -> bool:
+        """Whether that one is sending, and would have to wait for memory or for the stores. No forecast is sure then.
+
+        Its rows would go to whichever workers had room, and a detector that has waited is slow to catch up.
+        """
+        scan, other, likely = self._scan, self._others[at], self._likely
+        if not (other.unsaved and other.has_deadline) or other.has_stopped or self._keeps_place_before(at):
+            return False
+        both = likely.forecasts([*self._others[: at + 1], scan])[-1]
+        is_held_up = self._fleet.meters.stores_are_busy and other.arrival.is_slipping
+        if scan.unsaved and at < self._was_at and (is_held_up or sum(both.saving_waits_s.values()) > _UNFELT_S):
+            return True
+        return (both.free_memory[0] < 0 and likely.demand(scan).sums > _CRUMB) or self._evicted_s(other) is not None
 
     def _loss_and_gain_s(self, at: int) -> tuple[float, float]:
         """That one's and its own, if it goes just before that one and not just after."""
         (*ahead, other), scan, crowded = self._others[: at + 1], self._scan, self._outlook("same_worker")
         before, after = (crowded.forecasts([*ahead, *some, other], _SURE_SHARE)[-1] for some in ([], [scan]))
         loss_s = max(0, after.tail_s - before.tail_s, after.finish_s - before.finish_s)
-        evicted_s = self._evicted_s(other)
-        if other.unsaved and not other.has_stopped and evicted_s is not None:
-            evicted_s = math.inf  # Its rows would be dealt out again to whichever workers had room.
         gain_s = crowded.tail_s([*ahead, other, scan], _SURE_SHARE) - crowded.tail_s([*ahead, scan], _SURE_SHARE)
-        return loss_s + (evicted_s or 0), gain_s
+        return loss_s + (self._evicted_s(other) or 0), gain_s
 
     def _evicted_s(self, other: Queued) -> float | None:
         """The most that one worker would have to add again of that one, if any must make room. No forecast has that."""

@@ -5,6 +5,9 @@ import math
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterator
+from itertools import pairwise
+
+import numpy as np
 
 from slicefarm.coordinator.core.fleet import Lease, Worker
 from slicefarm.coordinator.core.leases.pacing import FORGET_S, IN_VAIN_S
@@ -28,9 +31,10 @@ class WaitingRows:
         self.held_by_late = {row for lease in late for row in lease.rows if row in rows}
         self._first = [row for row in scan.awaited if row in rows]
         self._middle, self._rows, self._runs = scan.settings.slices // 2, sorted(rows), list[range]()
-        for row in self._rows:  # A gap that the margins would be read for anyway does not end a run.
-            joins = self._runs and row - self._runs[-1].stop <= scan.settings.margin_rows
-            self._runs.append(range(self._runs.pop().start if joins else row, row + 1))
+        if rows:  # A gap that the margins would be read for anyway does not end a run.
+            gaps = np.flatnonzero(np.diff(self._rows) > scan.settings.margin_rows + 1).tolist()
+            ends = pairwise([-1, *gaps, len(rows) - 1])
+            self._runs = [range(self._rows[before + 1], self._rows[last] + 1) for before, last in ends]
 
     def __len__(self) -> int:
         return sum(map(len, self._runs))

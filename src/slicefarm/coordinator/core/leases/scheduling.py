@@ -76,10 +76,13 @@ def schedule(scans: list[Scan], fleet: Fleet, task_rows: int | None) -> list[Gra
         s: speeds[0].on(s.sweep).adding_s(s.settings, len(rows), s.ready_angles) / len(speeds)
         for s, rows in waiting.items()
     }
+    least_ready_s = 0.0
     for place, scan in enumerate(itertools.takewhile(lambda _: backlog_s, scans)):
         backlog_s.pop(scan, None)
         deal = _Deal(scan, [(loads[worker], lease) for worker, lease in held[scan.id]], fleet.link_bytes_per_s())
-        if scan in waiting and any(load.ready_s < scan.arrival.left_s + LOOKAHEAD_S for load in loads.values()):
+        if scan in waiting and least_ready_s < (soon_s := scan.arrival.left_s + LOOKAHEAD_S):  # Loads only grow.
+            least_ready_s = min((load.ready_s for load in loads.values()), default=math.inf)
+        if scan in waiting and least_ready_s < soon_s:
             takers = [loads[w] for w in _takers(scan, fleet, waiting[scan], held[scan.id]) if w not in set_apart]
             grants += deal.share_out(waiting[scan], takers, task_rows, sum(backlog_s.values()), scans[place + 1 :])
         deal.add_to_loads()

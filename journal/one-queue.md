@@ -56,6 +56,6 @@ Most tests of the rescues pass as they were, in `test_overruns.py`. `Stage.accep
 | Three on scans that were only declared | They keep another group out until they stall | The fourth conflict |
 | A long job needs a deadline that its share can meet. A group is held to its share while another waits | It needs none. The second's backlog has deadlines | The second and third conflicts |
 | Only a fast sender's surplus waits | The whole scan is passed, and both end in time | No scan has two places now |
-| A storm of refusals | 12 forecasts for each, where it was 5, and up to five of the queue, where it was two | Each refusal tries one step forward, and there are more outlooks |
+| A storm of refusals | 15 forecasts for each, where it was 5, and up to five of the queue, where it was two | Each refusal tries one step forward, and there are more outlooks |
 | The expected failure on a rush | Plain. The small scans may be refused | It asked for 6.5 s of work before a 39 s job at a cost of 2 s |
 | The expected failures on a sending scan's place, and on a resumed scan's share | Removed. The first's tails are checked in `test_overruns.py`, and `test_shares.py` has the second as decided | The last two conflicts |

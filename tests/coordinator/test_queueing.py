@@ -210,7 +210,7 @@ def test_a_storm_of_refusals_forecasts_the_queue_only_once(monkeypatch):
     forecasts.clear()
     for number in range(50):
         refusal(stage, f"g/more{number}", JOB)
-    assert len(forecasts) <= 12 * 50
+    assert len(forecasts) <= 15 * 50
 
 
 def stalled_behind(deadline_s, count):

@@ -67,10 +67,12 @@ class Queueing:
                 place = at
                 continue
             is_needed = self._is_late_at(at + 1)
-            if not (is_needed or at >= self._first_to_end_later) or self._makes_late(at) or self._starves(at):
+            if not (is_needed or at >= self._first_to_end_later) or self._makes_late(at):
                 break
             loss_s, gain_s = self._loss_and_gain_s(at)
             if not self._may_take_from(at, is_needed):
+                if self._starves(at):
+                    break
                 lost_s = others[at].delayed_s  # One that it had passed before has been charged for that.
                 delays_s[others[at]] = lost_s + loss_s if at < self._was_at else max(lost_s, loss_s)
             if delays_s.get(others[at], 0) > DELAY_S:
@@ -139,7 +141,7 @@ class Queueing:
         Its rows would go to whichever workers had room, and a detector that has waited is slow to catch up.
         """
         scan, other, likely = self._scan, self._others[at], self._likely
-        if not (other.unsaved and other.has_deadline) or other.has_stopped or self._keeps_place_before(at):
+        if not other.unsaved or other.has_stopped:
             return False
         both = likely.forecasts([*self._others[: at + 1], scan])[-1]
         is_held_up = self._fleet.meters.stores_are_busy and other.arrival.is_slipping

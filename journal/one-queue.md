@@ -37,10 +37,33 @@ What a scan has lost is in its header in steps of 0.25 s, which is at most eight
 
 Fourteen scans of random shapes, rates and deadlines were offered to three or six workers of `BusyStage`, half of the time with short memory. Each seed ran again with only its first one, three and six scans, and the tails were compared.
 
+| 300 seeds | Accepted, of 4,200 | Mean tail, s | Late | Seeds in which a scan lost over 2 s | The most that one lost, s |
+|---|---|---|---|---|---|
+| The old rules | 3,530 | 2.5 | 0 | 3 | 3.2 |
+| The first form of the rule | 3,873 | 2.0 | 0 | 7 | 8.9 |
+| **As it is** | ASITIS |
+
 - **The fluid hid the busiest worker.** A live scan had all its rows on one of three workers, and took 47% of it. Seven later scans passed it, each at almost no cost to the cluster as a whole, and it lost 2.8 s. Losses are now forecast as if all scans' busiest worker were the same.
 - **Sums that have not begun are not free to evict.** A scan whose flats came last lost its memory for nothing, got it back on half the workers, and had twice the tail. And in `overload --scarce memory` four scans passed one that had no memory yet, and cost it 3.4 s. So a sending scan is not passed while memory is short, and the last in the queue gives its memory up first.
 - **Early parts were in no forecast.** The rescues made up for that. The likely outlook now has them, so it sees what passing costs a scan whose sectors fill the link.
 - **A store's CPU serves frames in no order.** And a detector with eight connections does not catch up as a fluid would: on slow disks, a rush of short scans passed it and cost it 2.3 s. So no scan whose frames would have to wait passes a sender.
+
+## The leader's time
+
+With 1,000 workers and 150 re-runs of the Kestrel scan waiting, on the pure core and a crowded machine:
+
+| ms of CPU | A tick | Accepting a re-run | Accepting a live scan, with its round of dealing |
+|---|---|---|---|
+| The old rules | 530 to 650 | 480 to 520 | 620 to 790 |
+| The rule | 440 to 460 | 860 to 1,170 | 670 to 1,140 |
+| With runs of rows found at once, one look at the least load, and one outlook for work without a deadline | 170 to 210 | 200 to 270 | 410 to 500 |
+
+With twelve live Kestrel scans and no backlog, the core took 0.54 of a core before and 0.53 after. Keeping each scan's settings for its engine looked like a fifth of that under the profiler, gained nothing without it, and was dropped.
+
+## The checks
+
+`overload --scarce stores` at the old pace of 8 s still has two of its three lone scans refused, and keeps every other promise. The order does not change [why](bugs/admission/admission-misjudges-starved-stores.md#an-attempt-at-the-old-pace):
+they need 21 s of stores whose CPU keeps no order, so accepting them delays the first. That is a conflict too, and goes the same way.
 
 ## Tests that changed
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from slicefarm.coordinator.core.admitting.outlook import Outlook
+from slicefarm.coordinator.core.admitting.outlook import Holdings, Outlook
 from slicefarm.model.recipe import Sweep
 from slicefarm.model.speed import Speed
 from tests.coordinator.stage import Stage, kestrel, settings
@@ -40,7 +40,9 @@ def test_the_link_is_forecast_to_carry_only_the_rows_that_tasks_read(rows):
         scan = stage.rerun("g/b", scan, **asked)
         shares = [range(60, 61)] * 2 if rows == "sweep" else [range(*rows)[:30], range(*rows)[30:]]
     fleet = stage.farm.fleet
-    outlook = Outlook(fleet, stage.config, [it.report for it in fleet.workers_in_use()], [scan], "bad_data")
+    outlook = Outlook(
+        fleet, stage.config, [it.report for it in fleet.workers_in_use()], [scan], Holdings(fleet), "bad_data"
+    )
     read_bytes = sum(len(whole.with_margins(share)) for share in shares) * whole.row_bytes * whole.frames
     assert outlook.demand(scan).fetching["fetching"] * fleet.meters.fetching.rate == pytest.approx(read_bytes)
 

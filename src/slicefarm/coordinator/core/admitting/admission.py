@@ -9,7 +9,7 @@ from collections.abc import Mapping, Set
 
 from slicefarm.blobs.format import HUGE_BYTES
 from slicefarm.coordinator.core.admitting.advice import Advice, advice_for, remedies
-from slicefarm.coordinator.core.admitting.outlook import LUCKS, Luck, Outlook, Shortage
+from slicefarm.coordinator.core.admitting.outlook import LUCKS, Holdings, Luck, Outlook, Shortage
 from slicefarm.coordinator.core.admitting.queueing import Place, Queueing
 from slicefarm.coordinator.core.admitting.reservations import Reserved
 from slicefarm.coordinator.core.costs import task_bytes
@@ -47,7 +47,7 @@ class Admission:
         self.waiting: dict[str, float] = {}
         """Until when each refused scan counts as waiting, by its name, the latest last."""
         self._outlooks: dict[tuple[str, Luck | None], Outlook] = {}
-        self._outlooks_at_s = -math.inf
+        self._outlooks_at_s, self._holdings = -math.inf, Holdings(fleet)
 
     def admit(
         self,
@@ -115,9 +115,9 @@ class Admission:
         """For a scan that some worker can run."""
         fleet, key = self._fleet, (scan.header.engine, luck)
         if fleet.now_s - self._outlooks_at_s > _KEPT_S_A_SCAN * len(queue) + _KEPT_S_A_WORKER * len(fleet.workers):
-            self._outlooks, self._outlooks_at_s = {}, fleet.now_s
+            self._outlooks, self._outlooks_at_s, self._holdings = {}, fleet.now_s, Holdings(fleet)
         if key not in self._outlooks:
-            self._outlooks[key] = Outlook(fleet, self._config, self.workers_for(scan), queue, luck)
+            self._outlooks[key] = Outlook(fleet, self._config, self.workers_for(scan), queue, self._holdings, luck)
         return self._outlooks[key]
 
     def _all_outlooks(self, scan: Queued, queue: list[Queued]) -> list[Outlook]:

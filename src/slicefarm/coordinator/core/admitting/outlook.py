@@ -43,7 +43,6 @@ from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.output import MAX_SIDE
 from slicefarm.model.placement import rack_to_spare
-from slicefarm.model.recipe import Sweep
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import LAST_PART, MOST_SHIFT, assumed_center
 
@@ -84,11 +83,46 @@ class _Sharing(NamedTuple):
         return cls(used / cores, sum(beside) / max(1, len(beside)) / cores)
 
 
+class _Held(NamedTuple):
+    """Shares of one scan."""
+
+    added: list[float]
+    """Of its adding, in each worker's sums."""
+    busiest: float
+    """Of its rows, on one worker."""
+
+
+class Holdings:
+    """What the workers have. It takes a pass over a scan's leases, so all outlooks of one moment share it."""
+
+    def __init__(self, fleet: Fleet) -> None:
+        self.leases, self._held = fleet.leases_by_scan(), dict[str, _Held]()
+
+    def of(self, scan: Queued) -> _Held:
+        if not isinstance(scan, Scan):
+            return _Held([], 0)
+        if scan.id not in self._held:
+            added, rows, settings = Counter[Worker](), Counter[Worker](), scan.settings
+            for worker, lease in self.leases[scan.id]:
+                rows[worker] += len(lease.rows)
+                if not lease.late:
+                    added[worker] += len(scan.unpublished.intersection(lease.rows)) * lease.projections
+            shares = [each / settings.angles / settings.slices for each in added.values()]
+            self._held[scan.id] = _Held(shares, max(rows.values(), default=0) / settings.slices)
+        return self._held[scan.id]
+
+
 class Outlook:
     """It remembers its forecasts, so each further question about the same queue is cheap."""
 
     def __init__(
-        self, fleet: Fleet, config: ClusterConfig, workers: list[WorkerReport], queue: list[Queued], luck: Luck | None
+        self,
+        fleet: Fleet,
+        config: ClusterConfig,
+        workers: list[WorkerReport],
+        queue: list[Queued],
+        holdings: Holdings,
+        luck: Luck | None,
     ) -> None:
         self._luck = luck
         self.bad_data, self._loses = luck == "bad_data", luck in ("lost_now", "lost_at_the_end")
@@ -105,7 +139,7 @@ class Outlook:
         self._stores = max(2, len(fleet.tier_in_use()) - fleet.stores_in_a_rack() * self._loses)
         self._store_cores = self._stores * statistics.fmean(fleet.store_cores() or [1]) * fleet.meters.store_cores.rate
         self._sharing = _Sharing() if config.capacities else _Sharing.of(workers, fleet)
-        self._leases = fleet.leases_by_scan()
+        self._holdings, self._leases = holdings, holdings.leases
         self._sending = [scan for scan in queue if scan.unsaved and scan.arrival.flowing]
         self._demands = WeakKeyDictionary[Queued, Demand]()
         self._idle: dict[float, Forecast] = {}
@@ -182,26 +216,9 @@ class Outlook:
         whole_bytes = demand.volumes * reading_bytes(tasks * frames, read * settings.frame_bytes / tasks)
         return (1 - demand.computed) * whole_bytes / self._meters.archive.rate
 
-    def _added(self, scan: Queued) -> list[float]:
-        """For each worker, the share of the scan's adding that is in its sums."""
-        if not isinstance(scan, Scan):
-            return []
-        added = Counter[Worker]()
-        for worker, lease in self._leases[scan.id]:
-            if not lease.late:
-                added[worker] += len(scan.unpublished.intersection(lease.rows)) * lease.projections
-        return [each / scan.settings.angles / scan.settings.slices for each in added.values()]
-
-    def _busiest_share(self, scan: Scan) -> float:
-        """Of its rows, on one worker."""
-        rows = Counter[Worker]()
-        for worker, lease in self._leases[scan.id]:
-            rows[worker] += len(lease.rows)
-        return max(rows.values(), default=0) / scan.settings.slices
-
     def _kept(self, scan: Queued) -> float:
         """The share of its adding that need not be done again."""
-        held = self._added(scan)
+        held = self._holdings.of(scan).added
         return sum(held) - (self._loses and len(self._workers) > 1) * max(held, default=0)
 
     def demand(self, scan: Queued) -> Demand:
@@ -253,7 +270,8 @@ class Outlook:
         slice_packing = scan.slice_packing.seen or max(self.bad_data, meters.slice_packing(settings))
         frames_bytes = raw_bytes * frame_packing
         slices_bytes = settings.slices * settings.packed_slice_bytes * slice_packing * self._slices_reach_tier
-        computing_s, unevenness, adding = self._computing(settings, sweep := scan.sweep)
+        computing_s, unevenness, adding = self._computing(scan, settings)
+        sweep = scan.sweep
         tasks, read, crowding = self._tasks(scan, computing_s)
         fetched_bytes, workers = frames_bytes * read, len(self._workers)
         is_redone = self.bad_data and settings.center is None  # A centre far from the guess means new sums.
@@ -273,7 +291,7 @@ class Outlook:
         counts_parts = self._luck in (None, "same_worker")
         is_parted = counts_parts and isinstance(scan, Scan) and goes_in_parts(scan, meters.returning.rate)
         if self._luck == "same_worker" and isinstance(scan, Scan):
-            computing_s *= max(unevenness, crowding, workers / tasks, workers * self._busiest_share(scan))
+            computing_s *= max(unevenness, crowding, workers / tasks, workers * self._holdings.of(scan).busiest)
             unevenness = crowding = 1
         back: Supply = "fetching" if meters.link_is_shared else "returning"
         return Demand(
@@ -352,16 +370,17 @@ class Outlook:
     def _serving_s(self, frames: int, bands: int, moved_bytes: float) -> float:
         return self._meters.cpu_s(frames, bands, moved_bytes) / self._store_cores
 
-    def _computing(self, settings: ScanSettings, sweep: Sweep | None) -> tuple[float, float, float]:
+    def _computing(self, scan: Queued, settings: ScanSettings) -> tuple[float, float, float]:
         """Its time on all workers, how unevenly its rows go to them, and the share of it that is adding."""
         able, row_bytes = self._workers, sum_bytes(settings, 1)
         if row_bytes > self._least_memory_bytes:
             able = [worker for worker in able if worker.memory_bytes >= row_bytes] or able
         count = max(1, len(able) - self._loses)
-        sample = [worker.speed.on(sweep) for worker in able[: count : math.ceil(count / SAMPLED_SPEEDS)]]
-        one_worker_s = len(sample) / sum(1 / speed.whole_scan_s(settings) for speed in sample)
-        usual = sample[len(sample) // 2]
-        adding = usual.adding_s(settings, settings.slices, settings.angles) / usual.whole_scan_s(settings)
+        sample = [worker.speed for worker in able[: count : math.ceil(count / SAMPLED_SPEEDS)]]
+        is_usual = settings is scan.volume_settings  # The other outlooks then ask the same.
+        times_s = [scan.whole_s(it) if is_usual else it.on(scan.sweep).whole_scan_s(settings) for it in sample]
+        one_worker_s, usual = len(sample) / sum(1 / each for each in times_s), len(sample) // 2
+        adding = sample[usual].on(scan.sweep).adding_s(settings, settings.slices, settings.angles) / times_s[usual]
         return one_worker_s / count, count * math.ceil(settings.slices / count) / settings.slices, adding
 
     def _left_of(self, ascending: list[float]) -> list[float]:

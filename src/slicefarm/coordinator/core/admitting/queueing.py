@@ -69,10 +69,10 @@ class Queueing:
             is_needed = self._is_late_at(at + 1)
             if not (is_needed or at >= self._first_to_end_later) or self._makes_late(at):
                 break
+            if (is_owed := not self._may_take_from(at, is_needed)) and self._starves(at):
+                break
             loss_s, gain_s = self._loss_and_gain_s(at)
-            if not self._may_take_from(at, is_needed):
-                if self._starves(at):
-                    break
+            if is_owed:
                 lost_s = others[at].delayed_s  # One that it had passed before has been charged for that.
                 delays_s[others[at]] = lost_s + loss_s if at < self._was_at else max(lost_s, loss_s)
             if delays_s.get(others[at], 0) > DELAY_S:
@@ -172,8 +172,9 @@ class Queueing:
     def _short_of_memory(self) -> list[tuple[Load, float]]:
         """The workers that lack room for an even share of it, each with what it lacks."""
         scans = {volume.id: volume for other in self._others for volume in volumes_of(other)}
-        loads = [Load(worker, scans) for worker in self._fleet.workers_in_use()]
-        share_bytes = task_bytes(self._scan, math.ceil(self._scan.volume_settings.slices / max(1, len(loads))))
+        workers = self._fleet.workers_in_use()
+        share_bytes = task_bytes(self._scan, math.ceil(self._scan.volume_settings.slices / max(1, len(workers))))
+        loads = (Load(worker, scans) for worker in workers)
         return [(load, share_bytes - load.free_bytes) for load in loads if load.free_bytes < share_bytes]
 
 

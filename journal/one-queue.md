@@ -41,7 +41,7 @@ Fourteen scans of random shapes, rates and deadlines were offered to three or si
 |---|---|---|---|---|---|
 | The old rules | 3,530 | 2.5 | 0 | 3 | 3.2 |
 | The first form of the rule | 3,873 | 2.0 | 0 | 7 | 8.9 |
-| **As it is** | ASITIS |
+| **As it is** | 3,614 | 2.4 | 0 | 4 | 3.4 |
 
 - **The fluid hid the busiest worker.** A live scan had all its rows on one of three workers, and took 47% of it. Seven later scans passed it, each at almost no cost to the cluster as a whole, and it lost 2.8 s. Losses are now forecast as if all scans' busiest worker were the same.
 - **Sums that have not begun are not free to evict.** A scan whose flats came last lost its memory for nothing, got it back on half the workers, and had twice the tail. And in `overload --scarce memory` four scans passed one that had no memory yet, and cost it 3.4 s. So a sending scan is not passed while memory is short, and the last in the queue gives its memory up first.

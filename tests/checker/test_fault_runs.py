@@ -7,7 +7,7 @@ import pytest
 
 from checker.campaign import evidence, run_seed
 from checker.history import Audit, Fault
-from checker.lab.plan import ON_PLACEMENT, SICK
+from checker.lab.plan import ON_PLACEMENT
 from checker.lab.system import why_impossible
 from checker.series import KINDS as SERIES_KINDS
 
@@ -53,11 +53,10 @@ def test_faults_break_no_promise_when_reruns_must_read_the_stores(seed, kinds, e
 
 
 @pytest.mark.skipif(not os.environ.get("SLICEFARM_LONG"), reason="It needs cores to spare. Set SLICEFARM_LONG=1 for it")
-@pytest.mark.parametrize("kinds", ["trickle,lossy,mtu", *SICK])
-def test_sick_machines_break_no_promise(kinds, tmp_path):
-    history, verdict = run_seed(1, possible(kinds), tmp_path / "run", etcd=True)
+def test_bad_ports_break_no_promise(tmp_path):
+    history, verdict = run_seed(1, kinds := possible("trickle,lossy,mtu"), tmp_path / "run", etcd=True)
     assert not verdict, f"The history and the logs are in {tmp_path / 'run'}\n{evidence(history, verdict)}"
-    assert len(history.all(Fault)) >= 2
+    assert {fault.kind for fault in history.all(Fault)} == set(kinds)
 
 
 def test_faults_amid_sectors_break_no_promise(tmp_path):

@@ -52,6 +52,9 @@ OPEN_BUGS = {
         Plain("test_sharing.py::test_a_first_scan_is_refused_if_the_network_will_leave_the_stores_too_little_cpu"),
         Plain("test_sharing.py::test_the_first_of_three_scans_gets_more_than_a_third_of_a_slow_disk"),
     ],
+    "A sick leader can cost over 3 s": [
+        Plain("test_long_runs.py::test_a_plain_reader_is_served_in_time_while_the_leaders_machine_or_rack_falls_sick"),
+    ],
     "Crowded cores slow a takeover": [
         Plain(
             "test_long_runs.py::"

@@ -170,6 +170,15 @@ def test_two_overloaded_clusters_on_five_cores_refuse_no_work_that_fits(tmp_path
 
 
 @by_chance
+@pytest.mark.parametrize("kind", ["sick_machine", "sick_rack"])
+def test_a_plain_reader_is_served_in_time_while_the_leaders_machine_or_rack_falls_sick(kind, tmp_path):
+    broken = broken_promises(tmp_path, "campaign", "--runs", "1", "--kinds", kind)
+    assert broken <= {"readable_with_one_down", "quick_takeover"}
+    with the_bug():
+        assert not broken
+
+
+@by_chance
 def test_two_clusters_on_four_cores_each_get_over_the_loss_of_a_machine_in_the_promised_times(tmp_path):
     program = "-c", "import os; os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:4]); import checker.__main__"
 

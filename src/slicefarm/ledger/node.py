@@ -80,6 +80,10 @@ async def serve_ledger(
     vetter, places = Vetter(config, back_end), Places(set())
     merger = Merger(vetter.apply, config.ledgers.index(node), _GATHER_S if config.uses_etcd else 0)
 
+    def require_sound() -> None:
+        if trials.is_outrun:
+            raise unavailable(f"The network of {node.name} is far slower than that of the other members.")
+
     async def apply(caller: Role, request: Request) -> Reply:
         require_permitted(caller, request.txn)
         if caller == "coordinator":
@@ -89,8 +93,7 @@ async def serve_ledger(
             raise unavailable(
                 f"The configuration of {node.name} lists one ledger, and that of {request.caller} several."
             )
-        if trials.is_outrun:
-            raise unavailable(f"The network of {node.name} is far slower than that of the other members.")
+        require_sound()
         with trials.expecting_answer(request.may_wait_s * (not request.txn.add)):
             return await merger.apply(request)
 
@@ -98,6 +101,7 @@ async def serve_ledger(
         if path == PLACES_CALL:
             lineage = back_end.lineage()  # Only a member that serves has a place.
             return msgspec.structs.replace(places, generations=lineage.last_stamps())
+        require_sound()  # So that no caller chooses it by a ping.
         return None if path == "/ping" else await apply(caller, decode(message, Request))
 
     async def rpc(request: web.Request) -> web.StreamResponse:

@@ -132,3 +132,18 @@ async def test_a_scan_that_a_rebuild_brings_back_is_not_as_old_as_the_cluster():
         await client.keep("g/a", False)
         await asyncio.sleep(5)
         assert await names(client) == {"g/a"}
+
+
+@simulated()
+async def test_a_scan_can_be_kept_while_its_manifest_is_out_of_reach():
+    cluster = await started(delete_after_s=20)
+    async with cluster.client(patience_s=5) as client:
+        await run(client, "g/a")
+        await asyncio.sleep(5)
+        cluster.kill((await client.cluster()).leader)  # The next one does not have it in memory.
+        for store in (stores := [node.name for node in cluster.config.stores]):
+            cluster.kill(store)
+        assert (await client.keep("g/a")).kept
+        cluster.start(*stores)
+        await asyncio.sleep(30)
+        assert (await client.status("g/a")).kept

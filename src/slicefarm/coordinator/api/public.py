@@ -37,7 +37,7 @@ from slicefarm.coordinator.upkeep.publications import make_lasting
 from slicefarm.coordinator.upkeep.rebuilder import catch_up, rebuild
 from slicefarm.model.acquisitions import Opening, prefix_of
 from slicefarm.model.api import Publications, ScanStatus
-from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.errors import Problem, invalid, unknown_scan
 from slicefarm.model.health import Retirement
 from slicefarm.model.old_formats import (
     has_stale_summary,
@@ -252,8 +252,10 @@ async def archive_scan(term: Term, request: web.Request) -> web.Response:
 
 async def change_keeping(term: Term, request: web.Request) -> web.Response:
     require_version(term, ACCOUNTS, "Keeping a scan")
-    term.farm.upkeep.keeping_requested(await scan_of(term, request), request.method == "PUT")
-    return await _status(term, request)
+    if not (entry := await term.entry(name := requested_scan(request))):
+        raise unknown_scan(name)
+    term.farm.upkeep.keeping_requested(entry, request.method == "PUT")
+    return await get_scan(term, request)
 
 
 async def change_draining(term: Term, request: web.Request) -> web.Response:

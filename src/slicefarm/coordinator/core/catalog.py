@@ -225,8 +225,13 @@ class Catalog(CatalogView):
             checks = msgspec.msgpack.encode(scan.checks.stored)
             self.writes.append(Write({ScanKeys(scan.id).checks: checks}, keeps=[scan]))
 
-    def keep(self, scan: Stored, kept: bool) -> None:
-        self.change_header(scan, kept=kept, epoch=self.service.epoch)
+    def keep(self, entry: Entry, kept: bool) -> None:
+        """As for a deletion, the scan need not be in memory, nor its manifest in reach."""
+        if scan := self.in_memory((before := self.header(entry.name)).id):
+            self.change_header(scan, kept=kept, epoch=self.service.epoch)
+        else:
+            entry.header = replace(before, kept=kept, epoch=self.service.epoch)
+            self.writes.append(Write(*self.indexes.change(entry.name, before, entry.header), [entry]))
 
     def change_header(self, scan: Stored, **fields: object) -> None:
         scan.header = replace(scan.header, **fields)

@@ -73,8 +73,8 @@ class Upkeep:
             self._catalog.change_header(scan, archive="asked", token=token)
             self._audits.add_in_archive(scan.id)
 
-    def keeping_requested(self, scan: Stored, kept: bool) -> None:
-        self._catalog.keep(scan, kept)
+    def keeping_requested(self, entry: Entry, kept: bool) -> None:
+        self._catalog.keep(entry, kept)
 
     def archiving_tried(self, scan_id: str, trouble: str | None = None) -> None:
         if trouble:

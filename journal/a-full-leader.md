@@ -18,7 +18,7 @@ The aim was 100 stores and 1,000 busy workers at 10 GB/s on 0.4 of a core, throu
 Coordinators and ledgers now use the stores' server, and calls between nodes its connections. The bytes on the wire are the same, so no version was needed.
 What aiohttp's server did by itself is a few lines in `net/serving.py`. Answers no longer have `Date` or `Server`, and a route's first part must be fixed.
 
-A call still costs about 0.2 ms, nearly all of it the interpreter with cold caches. A wrong guess was that the transport was most of that. Framing takes 3 µs, and 6.5 with the `websockets` library.
+A call still costs about 0.2 ms, nearly all of it the interpreter with cold caches. A wrong guess was that the transport was most of that. The `websockets` library frames a call in 6.5 µs. Code of our own took 3, which is not worth owning.
 
 ## Fewer calls
 

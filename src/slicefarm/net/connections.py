@@ -211,12 +211,6 @@ class Connection:
             await self._receive()
         return self._take(end + 4)
 
-    async def peek(self, size_bytes: int) -> bytearray:
-        """They stay unread."""
-        while len(self.unread) < size_bytes:
-            await self._receive()
-        return self.unread[:size_bytes]
-
     async def read_some(self, most_bytes: int = _PIECE_BYTES) -> bytearray:
         while not self.unread:
             await self._receive()

@@ -125,3 +125,8 @@ The code is that of 78288747, and rounding follows the noise. Every slice had th
 | Backups | 12 | 6 | 15 | 0 | 0 | 50 |
 
 The re-run took 9.3 s. Golden angles wait for the link alone, 1,500 angles for their closing, and flats last for their sums. In the ordinary scans the last to end were backups.
+
+## The fourth question
+
+Fans, a shorter closing, drawn streaks, backups that go by a worker's own pace, the balance of re-runs, the queue's one rule and the judging of leaders' networks were each measured on a few crowded cores, or in a model.
+**Do their gains hold on unequal machines behind a real link, and does any lead move in a sound cluster whose network is full?** The layout is the same, with one run of each recipe.

@@ -48,6 +48,10 @@ class Server:
             self.cancelled.set()
             raise
         body = bytes(await request.read_body(MOST_BYTES))
+        if request.match_info["word"] == "streamed":
+            (response := Streamed()).content_length = len(body)
+            await response.prepare(request, [body])
+            return response
         return web.Response(body=request.match_info["word"].encode() + body)
 
     async def raw(self, sent):
@@ -97,6 +101,18 @@ async def test_bodies_of_any_size_and_refusals_share_one_connection(server, put,
     with pytest.raises(Problem, match="must have at most"):
         await put("a", bytes(MOST_BYTES + 1), awaits_turn=awaits_turn)
     assert (await put("a"), server.accepted) == (b"a", 1)
+
+
+@pytest.mark.parametrize("server", [False, True], indirect=True)
+async def test_a_caller_who_says_close_is_hung_up_on_after_a_streamed_answer(server, monkeypatch):
+    monkeypatch.setattr("slicefarm.net.front._LINGER_S", 3600)
+    context = trusting(authority_pem(SECRET).decode()) if server.node.tls else None
+    reader, writer = await asyncio.open_connection(server.node.host, server.node.port, ssl=context)
+    with contextlib.closing(writer):
+        body = os.urandom(MOST_BYTES)
+        writer.write(b"PUT /echo/streamed HTTP/1.1\r\nConnection: close\r\nContent-Length: %d\r\n\r\n" % len(body))
+        writer.write(body)
+        assert (await asyncio.wait_for(reader.read(), 20)).endswith(body)
 
 
 @pytest.mark.parametrize("server", [False, True], indirect=True)

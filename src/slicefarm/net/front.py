@@ -372,7 +372,8 @@ class Front:
         if request.sharing and not (request.wants_interims or request.is_chunked):
             self._convoys.welcome(head, Manner(request.sharing, caller.owner, *wishes))
         if response.prepared:
-            if response.keep_alive is False:  # It is None unless a close was forced.
+            is_forced = response.keep_alive is False  # Otherwise it is None.
+            if is_forced or not (request.keep_alive or request.has_unread_body):
                 raise ConnectionAbortedError
             return bool(request.keep_alive and not request.has_unread_body)
         is_withheld = request.awaits_continue and request.wants_interims

@@ -16,8 +16,8 @@ It first took 520 ms, because an `optimize` attribute on the function kept GCC f
 | Decision | Why |
 |---|---|
 | A tilt alone keeps its old resampler, and only its margins come from `Geometry` | Scans of `fourier-9` need those bytes, and it leaves closing flats and rings late |
-| A task has one band for all projections | An offset for each frame would save rows only for a large drift, and would change every fetch and the cache. A helix needs it, and is not built |
-| With shifts, rings are removed first, from held sinograms | A stripe stays on its detector column, and so wanders in the shifted sinogram. A lens moves it alike in all projections, so the sum still finds it |
+| A task has one band for all projections | An offset for each frame would save rows only for a large drift, and would change every fetch and the cache. Only [a helix](helix.md) has one |
+| With shifts, stripes are [found first](steps.md#the-tail), from held lines | A stripe stays on its detector column, and so wanders in the shifted sinogram. A lens moves it alike in all projections, so the sum still finds it |
 | The search and the report get corrected counts | Neither changed. Leaving out the report's findings was simpler, but then shifts with a wrong sign would pass in silence |
 | The loop refuses a row that its band lacks | The band comes from 33 places along a bent line. Clamping would have made a slice depend on its task without a word. The refusal found a band that was too short beyond the detector's edge |
 | NXtomo's translations are used only with a `NeXus_Coordinate_System` | Without it, y is up in some files and sideways in others. The signs follow the two systems' definitions, and were not checked against a real moving scan |

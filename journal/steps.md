@@ -21,22 +21,43 @@ It judges projections by the readings of the raw counts, or a step that scales w
 
 A median of 3 columns leaves 0.043 in that scan, whose stripes are single columns. The default is 5, since a real stripe is seldom so thin. With 9 it is 0.081, and with 21 it is 0.095.
 
-**Closing flats are not late.** Adding the beam's change after the steps would keep the tail short. But a step that doubles its data would then correct only half of that change. So the frames wait for all flats.
-
 ## The tail
 
-A 64th of the Kestrel scan, on one worker of two cores behind 15.6 MB/s, by `benchmarks.tail --correct`. Each is one run, on cores that other work shared, so the long ones are too long.
+At first the frames waited for all flats, since a step that doubles its data would correct only half of a change that is added after it. That put all the computing of an ordinary scan after its last frame, and all the returning.
 
-| Tail, s | None | Beam hardening | Shifts | A lens | Sorting |
-|---|---|---|---|---|---|
-| Plain | 0.65 | 0.97 | 0.87 | 0.93 | Not run |
-| Ordinary: rings, closing flats and a search | 1.7 | 6.6 | 18.5 | Not run | 11.9 |
+This is an ordinary 64th of the Kestrel scan in a steady beam, on one worker of two cores behind 15.6 MB/s, by `benchmarks.tail --ordinary --correct`. Each figure is one run, on cores that much other work shared.
 
-The aim for an ordinary scan was under 1 s more, and 4 s for sorting. **It is missed.** Closing flats put all the computing after the last frame, and with it all the returning, which takes the link 6 s.
-With shifts, the rings do so too, and slices are rounded to 1e-4. To try next:
+| Tail, s | None | Beam hardening | Shifts | A lens | Sorting | A full turn | As a helix |
+|---|---|---|---|---|---|---|---|
+| With all flats first | 1.7 | 6.6 | 18.5 | Not run | 11.9 | | |
+| With the first three changes below | 2.1 | 2.0 | 2.1 | 2.4 | 8.9 | | 4.1 |
+| With all five | 1.8 | | 1.9 | 3.4 | 10.0 | 2.6 | 4.8 |
 
-- A lens is linear and the same in all projections, so its closing flats could stay late, exactly.
-- Held sinograms are finished for a whole task at once. Going by bundles would let the first slices cross while the others are computed.
+The aim was under 1 s more, and 4 s for sorting. **Sorting misses it, and so does this helix.** Its 32 rows make storeys of one or two, each with its own tables. On 256 rows they have eight times as many.
+
+| Change | What it gains by itself |
+|---|---|
+| The closing flats' change goes through the stages for 64 projections, and the sum gets the two lines that fit it | Beam hardening's 4.6 s |
+| With shifts, stripes are found in the first half, taken out in front of the map, and put back behind it as their mean | The sum can begin halfway, and needs no centre. With the first change, it is the 16 s of shifts |
+| Held rows are sorted and summed four at a time, as they are closed | Returning overlaps computing: 11.9 s to 8.9 |
+| Maps are rounded by the noise, less the most that a cubic can blur it | Shifts return 100 MB for 183, and the helix 142 for 285. No tail showed it |
+| Sorted medians are written column by column | 47 ms a slice for 90. Sorting's other 300 ms are the sum (120), the sort (90) and the seam |
+
+**The fit alone was not good enough.** These are errors of blurred slices, in a beam of sharp stripes that move by half their height and that fades by 3%.
+
+| | Closing flats unused | Fitted | Each projection's own flat |
+|---|---|---|---|
+| A lens | 0.0152 | 0.0049 | 0.0049 |
+| Beam hardening of 0.1; of 0.5 | 0.0151; 0.0165 | 0.0052; 0.0081 | 0.0049; 0.0050 |
+| Jitter; drift | 0.0127; 0.0159 | 0.0053; 0.0087 | 0.0036; 0.0048 |
+| A helix | 0.0120 | **0.0134** | 0.0029 |
+
+So a row in which the fit misses by more than the noise takes the exact pass, which gives the last column. **The short tail thus holds only in a fairly steady beam**, or behind a lens alone.
+The test goes by the flats and by made-up line integrals, so that the exact pass knows those rows before its first projection, and still fits the others. Otherwise a row that is there for another reason would get other noise than with `tolerance` 0.
+
+Steadied stripes cost a little. In 512 columns with an error of 0.30, removing them first from whole sinograms leaves 0.121, and this leaves 0.120 to 0.149. In 128 columns it was 0.058 against 0.078, so narrow scans keep the first way.
+
+A beamline's steps still wait for all flats, since nothing is known of what they do between the sampled projections.
 
 ## A beamline's steps
 

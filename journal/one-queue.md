@@ -48,6 +48,9 @@ Fourteen scans of random shapes, rates and deadlines were offered to three or si
 - **Early parts were in no forecast.** The rescues made up for that. The likely outlook now has them, so it sees what passing costs a scan whose sectors fill the link.
 - **A store's CPU serves frames in no order.** And a detector with eight connections does not catch up as a fluid would: on slow disks, a rush of short scans passed it and cost it 2.3 s. So no scan whose frames would have to wait passes a sender.
 
+**What is left** is in the dealing, and the old rules had it too. In three of the four seeds memory is short, and the earlier scan's rows go unevenly to the workers that have room, or come back so after a loan.
+In the fourth a scan was charged 1.0 s and lost 2.1. Neither was mended, and the first has an expected failure.
+
 ## The leader's time
 
 With 1,000 workers and 150 re-runs of the Kestrel scan waiting, on the pure core and a crowded machine:

@@ -35,6 +35,23 @@ def test_a_scan_that_fits_if_its_frames_come_in_order_is_accepted():
 
 
 @open_bug
+def test_later_scans_that_fill_some_workers_memory_leave_an_earlier_ones_rows_even():
+    def tail_s(later):
+        stage = BusyStage(6, gups=0.025, memory_gb=0.008)
+        stage.stream("g/first", settings(48, 256, 300, fps=600))
+        for number, (rows, angles, seconds, flats_last) in enumerate(later):
+            stage.run(0.3 * (number < 3))
+            each = settings(rows, 256, angles, fps=angles / seconds, flats_last=flats_last)
+            stage.stream(f"h{number}/later", each, flats_last=flats_last)
+        stage.run(100)
+        return stage.tails_s["g/first"]
+
+    delay_s = tail_s([(6, 30, 0.5, False), (48, 600, 0.5, False), (12, 600, 2, True), (48, 100, 40, True)]) - tail_s([])
+    with the_bug():
+        assert delay_s <= 2
+
+
+@open_bug
 def test_a_first_scan_is_refused_if_the_network_will_leave_the_stores_too_little_cpu():
     fresh, tried = Stage(workers=8, store_speed=1), Stage(workers=8, store_speed=1)
     flood, left = settings(rows=8, columns=64, angles=90_000, fps=10_000), tried.farm.fleet.store_cores()[0] / 3

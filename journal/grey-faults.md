@@ -10,7 +10,7 @@ A figure is bold if it is over the plain limit: 3.7 s for the tail, and 3 s for 
 - **Overload** (`overload`, `pauses`) and `unequal` are judged only by what must not happen. Nobody was outrun by busy loops, slow disks or pauses of up to 1 s. The sender sent 168 to 173 MB, where the least of any run was 166.
   With all links too thin, the first run moved both leads. Since then a node that has lately lost a race itself takes over from nobody. The sender sent 181 to 192 MB there. In the one run that counted them, TCP's own repeats were 14 MB of that.
 
-The true misses are `wandering_trickle`, and some tails of `store_trickles_end`, `leader_loss_20` and the racks. In those tails a worker's early parts and joins end seconds late. Which store held them up was not traced. The second run of `store_trickles_end` shared its cores with another cluster.
+The true misses are `wandering_trickle`, and some tails of `store_trickles_end`, `leader_loss_20` and the racks. In those tails a worker's early parts and joins end seconds late. Which store held them up was not traced. The second run of `store_trickles_end`, and that of `none`, shared their cores with another cluster.
 
 | Fault | Tail | Longest acknowledgement | Reading the volume | First warning |
 |---|---|---|---|---|
@@ -24,11 +24,11 @@ The true misses are `wandering_trickle`, and some tails of `store_trickles_end`,
 | `disks_95` | 0.7 | 0.1 | 0.5 | 1 |
 | `etcd_leader_deaf` | 0.9 | 1.3 | 2.0 | 2 |
 | `etcd_leader_flaps` | 2.3, 1.0 | 3.0, 2.1 | 1.8, 0.8 | 2, 4 |
-| `etcd_leader_link_100x` | 0.9, 1.3, 1.3 | 1.6, 1.6, 1.9 | 0.6, 0.8, 1.7 | 3, 4, 4 |
+| `etcd_leader_link_100x` | 0.9, 0.9, 1.3, 1.3 | 1.6, 1.9, 1.6, 1.9 | 0.6, 0.9, 0.8, 1.7 | 3, 2, 4, 4 |
 | `etcd_leader_link_10x` | 1.2 | 2.0 | 0.7 | 2 |
 | `etcd_leader_link_30x` | 1.5, 1.4, 1.1 | 1.5, 1.9, 1.5 | 0.7, 1.1, 0.7 | 1, 5, 2 |
 | `etcd_leader_loss_1` | 0.9 | 0.4 | 1.3 | - |
-| `etcd_leader_loss_20` | 1.2, 1.4, 1.2 | 1.6, 2.1, 3.0 | 2.1, 2.2, 1.0 | 4, 3, 2 |
+| `etcd_leader_loss_20` | 1.2, 1.1, 1.4, 1.2 | 1.6, 1.2, 2.1, 3.0 | 2.1, 0.7, 2.2, 1.0 | 4, 2, 3, 2 |
 | `etcd_leader_loss_5` | 1.9 | 1.2 | 2.5 | 6 |
 | `etcd_leader_mtu` | 0.7, 1.3, 1.2 | 1.2, 1.9, 1.2 | 1.8, 2.0, 1.7 | 2, 2, 3 |
 | `far_0` | 0.7 | 0.2 | 0.5 | - |
@@ -39,7 +39,7 @@ The true misses are `wandering_trickle`, and some tails of `store_trickles_end`,
 | `leader_cut_from_workers` | 0.8 | 0.2 | 0.7 | 8 |
 | `leader_deaf` | 0.9 | 1.5 | 1.9 | 6 |
 | `leader_flaps` | 0.7 | 0.6 | 0.7 | 4 |
-| `leader_loss_20` | 0.9, 2.5, **4.3** | 1.5, 1.7, 0.5 | 0.9, 2.3, 0.7 | 3, 3, 3 |
+| `leader_loss_20` | 0.9, 1.0, 2.5, **4.3** | 1.5, 0.7, 1.7, 0.5 | 0.9, 1.8, 2.3, 0.7 | 3, 3, 3, 3 |
 | `leader_machine_cut_from_workers` | 0.8 | 0.2 | 0.7 | 9 |
 | `leader_mtu` | 1.2 | 0.8 | 0.6 | 2 |
 | `ledger_disk_slow` | 0.8 | 2.2 | 0.7 | 4 |
@@ -48,6 +48,7 @@ The true misses are `wandering_trickle`, and some tails of `store_trickles_end`,
 | `loss_20` | 1.1 | 0.6 | 0.9 | 2 |
 | `loss_5` | 1.4 | 0.5 | 0.8 | 7 |
 | `machine_dies` | 0.8 | 0.7 | 0.6 | 6 |
+| `none` | 2.7 | 2.6 | 1.5 | - |
 | `one_disk_fills` | 1.1 | 0.1 | 0.8 | 1 |
 | `overload` | **5.4** | **3.8** | 2.4 | - |
 | `overload_disks` | **7.7** | **9.9** | 0.7 | - |
@@ -80,7 +81,7 @@ The true misses are `wandering_trickle`, and some tails of `store_trickles_end`,
 | `store_link_10x_before` | **3.7**, 1.7 | 2.9, 0.7 | 1.4, 0.7 | 9, 10 |
 | `store_link_30x` | 1.5 | 0.5 | 0.6 | 4 |
 | `store_mtu` | 1.8 | 1.1 | 1.0 | 2 |
-| `store_trickles_end` | **5.6**, **4.6**, 2.9 | 0.3, 2.4, 0.5 | 0.7, 0.7, 0.9 | 3, 3, 2 |
+| `store_trickles_end` | 2.0, **5.6**, **4.6**, 2.9 | 0.3, 0.3, 2.4, 0.5 | 0.6, 0.7, 0.7, 0.9 | -, 3, 3, 2 |
 | `unequal` | 1.8 | 1.2 | 1.1 | - |
 | `wandering_trickle` | **12.2**, **10.0**, **11.1** | **7.3**, **9.3**, **5.3** | 2.0, **4.5**, 1.3 | 9, 6, 2 |
 | `worker_deaf` | 0.8 | 0.2 | 0.6 | 3 |
@@ -94,5 +95,5 @@ The true misses are `wandering_trickle`, and some tails of `store_trickles_end`,
 
 ## In the checker
 
-Its reader is plain HTTP, and gives each endpoint 1 s. On four cores, one run of `sick_machine` had reads of 3.4 s under loss, and 4.3 s under a trickle while other work took those cores. One of `sick_rack` had 3.4 and 5.8 s, and no status for 3.0 s.
+Its reader is plain HTTP, and gives each endpoint 1 s. On four cores, two runs of `sick_machine` had reads of 3.4 s under loss, and 4.3 and 8.7 s under a trickle. That fault comes last, when the workload has filled those cores: reads were slow before it began. One of `sick_rack` had 3.4 and 5.8 s, and no status for 3.0 s.
 Before stores reported how late the ledger answers them, and on crowded cores, reads took up to 13 s. No run broke a promise other than these times, but for one in which the health was not seen for 10 s. Both runs stay as expected failures.

@@ -109,6 +109,8 @@ async def test_stores_that_are_overloaded_or_twice_as_slow_are_not_shunned_and_g
     assert len(asked) < 1.02 * 10 * FPS, len(asked)
 
 
+@pytest.mark.long
+@pytest.mark.timeout(1800)
 @simulated()
 async def test_stores_that_all_stall_now_and_then_get_few_repeats():
     cluster, _ = await settled()

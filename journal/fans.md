@@ -87,3 +87,20 @@ These are single runs of [the whole scan](../docs/performance.md#the-whole-kestr
 **The guess about idle seats was half right.** The last of four workers now ends its adding 2 to 3 s sooner, but the tail gains only about one, since the closing is the same work on the same cores.
 Their four stores also fall a second behind the sender. The 8 workers of `up` have four cores each, over which a task's bundles were even already.
 Its layout was the best of the two, with 16 stores, no TLS and all 32 cores, and it accepted the scan with the default deadline.
+
+**The targets are missed.** These are the four workers again, three times in turn with 0.10.0. The later commit has all of the above, default rounding, and other changes to the stores.
+In the first pair the host was crowded, and the later commit's cores waited 953 s for it. All 8 slices that were checked in each run were right.
+
+| | 00e9ef5e | dacb42f1 | Target |
+|---|---|---|---|
+| Tail, s | 17.8, 10.2, 9.6 | 46.3, 8.9, 7.4 | 3.5 |
+| First look, s | 3.8, 3.2, 2.7 | 24.8, 3.0, 2.5 | 0.7 |
+| Centre known, s | 1.5, 1.9, 1.4 | 22.7, 2.5, 2.1 | |
+| Workers' core-seconds | 607, 502, 501 | 603, 470, 442 | 230 |
+| A worker's peak memory, GB | 4.5, 4.4, 6.1 | 7.1, 7.3, 7.5 | |
+| `reconstruct` of 256 slices from 2,048 projections, with rings and closing flats and a known centre, s | 16.4, 14.8, 14.3 | 15.8, 10.6, 9.4 | |
+
+Closing alone takes the 24 cores over 4 s, and most of that is decoding. The memory is the kept bands, at 8 MB a row.
+**On full cores the search does hold up the first look.** It ends 1 to 1.5 s after the frames are fetched, where 0.10.0 took 0.5. It shares the interpreter with its worker's loop, and the cores with busier forks. A process of its own was not tried.
+
+`reconstruct` gains by summing several batches of rows side by side, each on four threads. It still keeps only five of the 32 cores busy on average, and why was not measured.

@@ -60,7 +60,7 @@ The true misses are `wandering_trickle`, and some tails of `store_trickles_end`,
 | `preempt_half_mid` | 1.1 | 0.2 | 0.8 | 1 |
 | `preempt_quarter_end` | 0.8 | 0.2 | 0.6 | 1 |
 | `preempt_quarter_mid` | 0.8 | 0.2 | 0.6 | 1 |
-| `rack_etcd_5` | **4.8** | 2.1 | 2.7 | 5 |
+| `rack_etcd_5` | 3.3, **4.8** | 2.4, 2.1 | 1.5, 2.7 | 6, 5 |
 | `rack_leader_20` | **4.3**, **3.8** | 0.5, 1.4 | 0.8, 0.7 | 4, 2 |
 | `rack_plain_20` | 2.6 | 0.7 | 0.8 | 4 |
 | `sender_dies` | **28.3** | **28.8** | 0.6 | - |

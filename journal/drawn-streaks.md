@@ -39,3 +39,23 @@ Of 60 awkward scans of `benchmarks.sectors errors` in each order, the new way to
 The worst error was 0.026 of the noise, where coding had given 0.015 for that scan. The estimate then got a margin of a quarter.
 
 **A wrong guess.** The formula was first taken to miss 5% of the streaks, which left a half acquisition right at the limit. It misses about 1%.
+
+## Tails
+
+These are **single runs** of `benchmarks.tail` on a 64th, as in [one sum](one-sum.md). The two versions ran at once on the same four cores, which other work also used, so the tails are long and noisy.
+*Before* is 175ee6f3. *After* also has [the smaller form of a slice](waiting-for-the-link.md#what-the-logs-then-showed), and that day's other changes to the closing.
+
+| Seconds | Before | After | At 1e-4: before | After | Where computing takes 64%: after |
+|---|---|---|---|---|---|
+| 1,500 angles | 2.8 | 1.8 | 4.2 | 3.1 | Not run |
+| Four interlaced passes | 3.9 | 2.9 | 6.9 | 6.1 | 2.5 |
+| A full turn | 2.3 | 2.7 | 2.7 | 2.9 | 2.8 |
+| A half acquisition | 21.9 | 17.4 | 41.0 | 37.9 | 20.5 |
+| Golden angles, plain | 4.1, in an earlier run | Not run | Not run | Not run | 4.2 |
+
+The full turn showed no gain in these pairs, though its worker took 7% less CPU. Alone on those cores, it then had a tail of 1.3 s.
+
+**A half acquisition still misses its 7 s by far.** Its pixels are 13.8 s of link, and only the rows that go early as sectors take anything off that: 6.4 MB for each 9.4 sent.
+Those cannot set out until the sums, which begin again 8 s before the end, have passed 180 degrees. At full size that was about at the last frame. So it needs its centre earlier, or a quicker second sum.
+
+**Flats that all come last** are bound by adding on the slowest workers, and by 4 s of link that begin only with the first bundle. Summing against a stand-in flat would cure that, but the bad pixels, the verdicts and the noise all come from the flats. It was not built.

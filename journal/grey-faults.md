@@ -1,7 +1,7 @@
 # What partial faults cost
 
 The cluster is that of [sick-nodes](sick-nodes.md): three machines and four workers, on four cores of a busy machine, with a scan of 15 s. Without a fault the tail is 0.6 to 0.9 s.
-These are all runs since [the trials](sick-leaders.md#one-trial-for-members-and-coordinators) were built, in seconds and in their order. Later runs had later forms of the rules. **Most faults have one run, where three are wanted.** Every volume had the right bytes.
+These are all runs since [the trials](sick-leaders.md#one-trial-for-members-and-coordinators) were built, in seconds. The rules still changed between them. **Most faults have one run, where three are wanted.** Every volume had the right bytes.
 
 A figure is bold if it is over the plain limit: 3.7 s for the tail, and 3 s for a frame or for reading the whole volume. Several of those have an allowance.
 
@@ -10,7 +10,7 @@ A figure is bold if it is over the plain limit: 3.7 s for the tail, and 3 s for 
 - **Overload** (`overload`, `pauses`) and `unequal` are judged only by what must not happen. Nobody was outrun by busy loops, slow disks or pauses of up to 1 s. The sender sent 168 to 173 MB, where the least of any run was 166.
   With all links too thin, the first run moved both leads. Since then a node that has lately lost a race itself takes over from nobody. The sender sent 181 to 192 MB there. In the one run that counted them, TCP's own repeats were 14 MB of that.
 
-The true misses are `wandering_trickle`, and some tails of `store_trickles_end`, `leader_loss_20` and the racks. In those tails a worker's early parts and joins end seconds late. Which store held them up was not traced. The second run of `store_trickles_end`, and that of `none`, shared their cores with another cluster.
+The true misses are `wandering_trickle`, and some tails of `store_trickles_end`, `leader_loss_20` and the racks. In those tails a worker's early parts and joins end seconds late. Which store held them up was not traced. The run of `store_trickles_end` with 4.6 s, and that of `none`, shared their cores with another cluster.
 
 | Fault | Tail | Longest acknowledgement | Reading the volume | First warning |
 |---|---|---|---|---|

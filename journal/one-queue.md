@@ -65,6 +65,18 @@ With twelve live Kestrel scans and no backlog, the core took 0.54 of a core befo
 
 ## The checks
 
+All these are single runs at a load of 50 to 110 on 32 cores.
+
+| `overload --scarce` | Earlier scans' delay, s | Before the last mends |
+|---|---|---|
+| `compute`, `link` | 0.0, 0.5 | 0.2, 0.7 |
+| `disk` | 1.6 | 2.3 while bursts passed senders, and then 1.2 |
+| `memory` | 0.3 | 3.4, and then 0.4. Those two also had a refusal of 1.6 s, on the most crowded cores. An admission's CPU was as under the old rules |
+| `sums` | 1.6 | 3.5 |
+| `stores` | It ran out of its 400 s while reading back, beside two other checks | Every promise was kept |
+
+`day --periods 42` ran only on the old rules, at that load. It kept `level_usage`, with the leader going from 139 to 161 MB. Its tails tripled when the load came, and 21 scans were refused for `stores`, so it did not pass.
+
 `overload --scarce stores` at the old pace of 8 s still has two of its three lone scans refused, and keeps every other promise. The order does not change [why](bugs/admission/admission-misjudges-starved-stores.md#an-attempt-at-the-old-pace):
 they need 21 s of stores whose CPU keeps no order, so accepting them delays the first. That is a conflict too, and goes the same way.
 

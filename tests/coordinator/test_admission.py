@@ -395,3 +395,10 @@ def test_a_scan_is_not_late_if_only_some_workers_have_memory_for_it():
     stage.run(60)
     assert not stage.farm.catalog.active()
     assert stage.tails_s.get("h/quick", 0) <= 10
+
+
+def test_a_refusal_for_frames_that_would_wait_behind_others_blames_no_deadline():
+    stage, burst = Stage(workers=8, store_speed=1), settings(8, 64, 60_000, fps=100_000, deadline_s=86_400)
+    stage.accept("g/a", burst)
+    with pytest.raises(Problem, match="would keep frames waiting too long for lack of stores"):
+        stage.accept("g/b", burst)

@@ -34,6 +34,7 @@ _REFUSALS_KEPT = 200
 _WAITING_S = 120.0
 """A group counts as waiting for this long after it was refused for lack of room."""
 _IN_WORDS = {"disk": "disk speed", "ledger": "ledger speed"}
+_HOLDING_UP = "would keep frames waiting too long for lack of"
 _KEPT_S_A_SCAN, _KEPT_S_A_WORKER = 0.02, 0.001
 """Outlooks are reused for longer the more they cost, so that forecasting takes a small share of the leader's time."""
 _PROBE_WAIT_S = 5
@@ -167,6 +168,7 @@ class Admission:
         if not (outlook := next((outlook for outlook in outlooks if outlook.late_s([scan]) > 0), None)):
             outlook = next(outlook for outlook in outlooks if outlook.late_s(scans) > 0)
             resource, short = outlook.scarcest(scans)
+            missing = _HOLDING_UP if outlook.holds_up_frames(scans) else missing
             detail = f"Behind the scans already accepted, this one {missing} {_IN_WORDS.get(resource, resource)}."
             return _refusal(resource, detail, short, wait_s=min(outlook.late_s(scans), 30))
         resource, short = outlook.scarcest([scan])

@@ -164,6 +164,11 @@ class Outlook:
         (tail_s, most_tail_s), (saving_s, most_saving_s) = self._limits_s(scans)
         return max(waited_s + tail_s - most_tail_s, saving_s - most_saving_s)
 
+    def holds_up_frames(self, scans: list[Queued]) -> bool:
+        """Whether the last one's would wait too long to be saved."""
+        waiting_s, most_s = self._limits_s(scans)[1]
+        return waiting_s > most_s
+
     def may_fit_once_probed(self, scan: Queued) -> bool:
         """Whether it would meet its deadline alone, if all that probes can correct turned out to cost nothing."""
         lacks_cores = self._meters.starvation.holds or self._meters.store_cores.rate < 1

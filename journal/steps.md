@@ -53,6 +53,8 @@ The aim was under 1 s more, and 4 s for sorting. **Sorting misses it, and so doe
 | A helix | 0.0120 | **0.0134** | 0.0029 |
 
 So a row in which the fit misses by more than the noise takes the exact pass, which gives the last column. **The short tail thus holds only in a fairly steady beam**, or behind a lens alone.
+The first test allowed one frame's noise in bins of 16 columns. A model testing from outside showed two faults in that. Stripes of 6 columns cancel in such a bin, and a miss that lasts for many projections is far worse than one frame's noise: a slice was off by twice its noise, and worse than without closing flats.
+Now the miss is compared with that of the difference of two opening flats, in bins of 1 to 64 columns. That slice is now off by a fiftieth of its noise. A change that is about as faint as the flats' noise still passes, and adds under a tenth to what the fit misses of that noise.
 The test goes by the flats and by made-up line integrals, so that the exact pass knows those rows before its first projection, and still fits the others. Otherwise a row that is there for another reason would get other noise than with `tolerance` 0.
 
 Steadied stripes cost a little. In 512 columns with an error of 0.30, removing them first from whole sinograms leaves 0.121, and this leaves 0.120 to 0.149. In 128 columns it was 0.058 against 0.078, so narrow scans keep the first way.

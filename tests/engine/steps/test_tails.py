@@ -102,6 +102,24 @@ def test_a_moving_beam_is_followed_as_well_as_with_all_flats_first(threads, corr
     assert next(alone).tobytes() == list(engine.reconstruct(settings, scan.read_band, threads, ROWS))[1].tobytes()
 
 
+@pytest.mark.parametrize(("period", "depth"), [(6, 0.02), (31, 0.005), (31, 0.012)], ids=str)
+@pytest.mark.parametrize("correction", ["hardening", "drift", "helix"])
+def test_no_more_is_missed_of_a_fine_or_faint_change_than_of_the_flats_own_noise(threads, correction, period, depth):
+    def missed(scan):
+        """Against a scan whose step makes it wait for all flats."""
+        changes = CORRECTIONS[correction] | {"remove_rings": False, "tolerance": 0}
+        return error(*(scan.volume(threads, ROWS, **changes, steps=steps) for steps in ([], ["scale_slice:factor=1"])))
+
+    steady = in_a_beam(0, correction == "helix")
+    scan, stripes = copy.copy(steady), depth * np.sin(2 * np.pi * np.add.outer(range(24), range(512)) / period)
+    scan.frames = dict(steady.frames)
+    for kind in ("flats", "projections"):
+        time = ((np.arange(count := len(scan.frames[kind])) + 0.5) / count)[:, None, None]
+        light = (scan.frames[kind] - 100.0) * np.exp(stripes * (time.round() if kind == "flats" else time))
+        scan.frames[kind] = np.rint(light + 100).astype("u2")
+    assert missed(scan) < 1.1 * missed(steady)
+
+
 def test_closing_flats_overrule_opening_ones_that_all_show_the_sample(threads):
     sound, scan = in_a_beam(0, False), Held(WIDE)
     scan.frames["flats"][:5] = scan.frames["projections"][0]

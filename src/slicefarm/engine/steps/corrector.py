@@ -190,7 +190,7 @@ class Corrector:
         if late_flats(settings):
             self._closing = ClosingFlats(detector.shares, detector.late_change, partial(_through, self._stages))
             if self._calibration.is_exact:
-                self._unfit[:, 0] = self._closing.unfit_rows(detector.noise(self._usual_homes))
+                self._unfit[:, 0] = self._unfit_rows(self._closing, detector)
         flats = detector.flats(self._usual_homes, _made_up_flats(settings))
         self._sum.add_lines("flats", flats, len(flats))
         return detector
@@ -265,10 +265,13 @@ class Corrector:
         if (closing := self._closing) and self._detector:
             factors = np.where(self._unfit, np.float32(1), closing.factors())
             if not self._calibration.is_exact:
-                factors[:, closing.unfit_rows(self._detector.noise(self._usual_homes))] = np.nan
+                factors[:, self._unfit_rows(closing, self._detector)] = np.nan
             self._sum.add_change(*(np.nan_to_num(factors, nan=1) if self._calibration.is_exact else factors))
         if at_stage(self._settings.own_steps, "slice"):
             self.finals = self._threads.map(self._final, range(self._sum.count))
+
+    def _unfit_rows(self, closing: ClosingFlats, detector: Detector) -> np.ndarray:
+        return closing.unfit_rows(detector.noise(self._usual_homes), detector.change_by_chance)
 
     def _on_all(self, stage: Stage, held: np.ndarray) -> np.ndarray:
         if not isinstance(stage, OnProjections):

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from slicefarm.engine.beam_change import halfway, steady_factors
 from slicefarm.engine.flat_field import FlatField, flat_field, no_references
-from slicefarm.engine.medians import middle
+from slicefarm.engine.medians import middle, scatter
 from slicefarm.engine.resampling import Resampler
 from slicefarm.engine.saturation import EVERY, clipped_pixels
 from slicefarm.engine.steps import _native
@@ -22,6 +22,7 @@ from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 from slicefarm.model.sectors import late_flats
 
 _FEW, ROWS_AT_ONCE = 10, 64
+_ZINGER_SIGMAS = 5
 
 
 def transmissions(lines: np.ndarray, out: np.ndarray | None = None) -> np.ndarray:
@@ -115,6 +116,14 @@ class Calibration:
         return np.where(self._is_overturned & (not self.is_exact), np.float32(np.nan), [steady, self.whole.change])
 
     @functools.cached_property
+    def late_noise(self) -> np.ndarray:
+        """Like the change in a steady beam. Zingers are cut."""
+        closing, noise = self._settings.chosen.closing_flats or 1, self._opening.noise
+        most = _ZINGER_SIGMAS * scatter(noise)
+        scale = math.sqrt(2 / closing + 2 / (self._settings.chosen.flats - closing))
+        return np.asarray(noise.clip(-most, most) * np.float32(scale))
+
+    @functools.cached_property
     def _opening(self) -> _Pixels:
         return self._measured(self._settings.chosen.closing_flats or 0)
 
@@ -186,6 +195,10 @@ class Detector:
         """Once the late flats have come: what the line integrals of this projection lack."""
         steady, changing = self._calibration.late_lines[:, self._places[number]]
         return np.asarray(-steady - self.shares[number] * changing)
+
+    def change_by_chance(self, number: int) -> np.ndarray:
+        """What that would be like in a steady beam."""
+        return np.asarray((self.shares[number] + np.float32(0.5)) * self._calibration.late_noise[self._places[number]])
 
     def noise(self, rows: np.ndarray) -> np.ndarray:
         """Half the difference of two flats."""

@@ -1,7 +1,9 @@
 """Clusters that speak TLS, as clients see them."""
 
+import asyncio
 import contextlib
 import json
+import ssl
 import subprocess
 
 import msgspec
@@ -103,6 +105,11 @@ async def test_the_browsers_authority_vouches_only_for_the_clusters_hosts(host, 
     async with _echoing(host) as config, open_session(_token(host), authority=authority) as session:
         with contextlib.nullcontext() if accepted else pytest.raises(Problem, match="subtree"):
             assert await call(session, config.coordinators[0].url, None, str, 20) == "here"
+        strict = ssl.create_default_context(cadata=authority)
+        strict.verify_flags |= ssl.VERIFY_X509_STRICT  # As Python 3.13 has it.
+        with contextlib.nullcontext() if accepted else pytest.raises(ssl.SSLCertVerificationError, match="subtree"):
+            _, writer = await asyncio.open_connection(host, config.coordinators[0].port, ssl=strict)
+            writer.transport.abort()
 
 
 @pytest.fixture

@@ -171,9 +171,13 @@ def test_two_overloaded_clusters_on_five_cores_refuse_no_work_that_fits(tmp_path
 
 @by_chance
 @pytest.mark.parametrize("kind", ["sick_machine", "sick_rack"])
-def test_a_plain_reader_is_served_in_time_while_the_leaders_machine_or_rack_falls_sick(kind, tmp_path):
-    broken = broken_promises(tmp_path, "campaign", "--runs", "1", "--kinds", kind)
+def test_a_plain_reader_is_served_in_time_while_the_leaders_machine_or_rack_falls_sick(kind, tmp_path, capsys):
+    broken = broken_promises(tmp_path, "campaign", "--runs", "2", "--first-seed", "0", "--kinds", kind)
     assert broken <= {"readable_with_one_down", "quick_takeover"}
+    (longest_s,) = re.findall(
+        r"longest silence (\S+) s, slowest read of a published slice (\S+) s", capsys.readouterr().out
+    )
+    assert float(longest_s[0]) < 4.5 and float(longest_s[1]) < 6, "The miss is larger than the manual says."
     with the_bug():
         assert not broken
 

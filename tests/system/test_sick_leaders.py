@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from checker.lab.layout import Layout
+from checker.sim import ledger
 from checker.sim.kernel import kernel
 from checker.sim.network import Fault, network
 from checker.sim.smoke import Scan
@@ -96,6 +97,28 @@ async def test_nobody_is_outrun_by_trouble_that_is_not_its_own_network(trouble):
     await asyncio.sleep(30)
     pausing.cancel()
     assert not outrun
+
+
+@pytest.mark.parametrize("third_is_dead", [False, True])
+@simulated()
+async def test_no_member_is_outrun_unless_the_others_could_do_without_it(third_is_dead):
+    """One bad path leaves each member a majority, and beside a dead member the other has none."""
+    (cluster, _), outrun = await settled(), note_verdicts()
+    if third_is_dead:
+        cluster.kill("ledger-2")
+    for way in (LEDGERS[:2], LEDGERS[1::-1]):
+        network.add(Fault(sources=way[:1], targets=way[1:], most_bytes=1500))
+    trials = []
+    judge = Trials._rival_that_outruns
+
+    async def noting(own):
+        trials.append(kernel.process.name)
+        return await judge(own)
+
+    Trials._rival_that_outruns = noting
+    ledger._SLOW_SYNCS, ledger._SLOW_SYNC_S = 0.3, 0.15  # So that calls are late.
+    await asyncio.sleep(15)
+    assert {*LEDGERS[:2]} <= {*trials} and not outrun
 
 
 @simulated()

@@ -29,7 +29,7 @@ What a scan has lost is in its header in steps of 0.25 s, which is at most eight
 | An accepted re-run or long job, and later scans that want to get in | The accepted one. Later scans wait or are refused |
 | The same, if it has a `deadline_s` of 86,400 | It has asked to wait. `submit`, `watch` and `rerun` have always said that this way, and without it one re-run of a series would shut out every detector for an hour |
 | A long job, and other groups that have not come yet | Beside other groups, a job of over a minute must have no deadline. That replaces the rule that it fit on its share |
-| A scan that is declared and silent, and another group | The declared one, until it stalls after 15 s. The limits on shares then hold its group back |
+| A scan that is declared and silent, and another group | The declared one, until it stalls after 15 s. The limits on shares then hold its group back. A review found that one large scan, cancelled and declared anew, escaped those, so a group that has left a place unused is held to its share too |
 | A scan that sums again, and a later one that would be late | The later one, whose forecast still holds |
 | A resumed scan with all its frames, and its group's share | Its deadline |
 

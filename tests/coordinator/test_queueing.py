@@ -424,3 +424,21 @@ def test_a_burst_passes_a_scan_that_is_sending_only_if_the_disks_take_both_at_on
     stage.run(1)
     stage.stream("h/burst", settings(64, 96, 300, fps=1000))
     assert names(stage)[0] == first
+
+
+@pytest.mark.parametrize("rows", [64, 384])
+def test_a_group_that_cancels_its_silent_scans_and_declares_them_anew_keeps_no_other_out(rows):
+    stage, each = Stage(workers=3), settings(rows, angles=3000, fps=1000)
+
+    def declare(turn):
+        for number in range(7):
+            with contextlib.suppress(Problem):
+                stage.accept(f"hog/{turn}-{number}", each)
+
+    declare(0)
+    assert refusal(stage, "other/a", JOB)["waiting_may_help"]
+    stage.wait(10)
+    for scan in stage.farm.catalog.active():
+        stage.farm.lifecycle.scan_cancelled(scan)
+    declare(1)
+    assert stage.accept("other/a", JOB)

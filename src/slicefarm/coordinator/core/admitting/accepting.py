@@ -54,6 +54,8 @@ class Accepting:
     _resumed: set[Queued] = field(default_factory=set)
     """Those that `_give_places` has seen."""
     _requeue_at_s: float = 0
+    _silent: list[Queued] = field(default_factory=list)
+    """Those that had sent no frame at the last look."""
 
     def scan_requested(
         self,
@@ -127,6 +129,7 @@ class Accepting:
 
     def time_passed(self) -> None:
         self._give_places()
+        self._look_for_unused_places()
         fleet, active = self._fleet, self._catalog.active()
         forget_past_delays(active, self._catalog)
         if fleet.now_s < self._requeue_at_s or not any(scan.is_off_course or scan.has_resumed for scan in active):
@@ -167,10 +170,18 @@ class Accepting:
                     if each.unsaved and not has_a_place:
                         self._leasing.revoke(each)
 
+    def _look_for_unused_places(self) -> None:
+        """Or a group could keep all others out by declaring one large scan after another, and sending nothing."""
+        for scan in self._silent:
+            if scan.header.phase != "active" and not scan.saved_frames:
+                self._admission.place_went_unused(scan.group)
+        self._silent = [scan for scan in self._catalog.active() if not (scan.origin or scan.saved_frames)]
+
     def _admit(self, scan: Queued, dry_run: bool = False) -> Place:
         if not self._staffing.admitting:
             raise unavailable("This coordinator has just taken over.")
         self._give_places()
+        self._look_for_unused_places()
         stored_bytes, stalled = self._catalog.stored_bytes(), self._catalog.indexes.count("stalled", scan.group)
         reserved = reserved_in(self._catalog)
         return self._admission.admit(scan, self._staffing.moving_scans(), reserved, stored_bytes, stalled, dry_run)

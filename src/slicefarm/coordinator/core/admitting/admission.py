@@ -47,6 +47,8 @@ class Admission:
         self._config, self._fleet, self._probes, self._tails, self._notes = config, fleet, probes, tails, notes
         self.waiting: dict[str, float] = {}
         """Until when each refused scan counts as waiting, by its name, the latest last."""
+        self._unused_until_s: dict[str, float] = {}
+        """By group. It has lately given up a scan that held a place and sent nothing."""
         self._outlooks: dict[tuple[str, Luck | None], Outlook] = {}
         self._outlooks_at_s, self._holdings = -math.inf, Holdings(fleet)
 
@@ -100,6 +102,11 @@ class Admission:
                 outlook = self._outlook(scan, queue, "lost_now")
                 finish_s = self._outlooks_at_s + outlook.forecasts(queue[: queue.index(scan) + 1])[-1].finish_s
         return round(max(0, finish_s - self._fleet.now_s), 1) if finish_s < math.inf else None
+
+    def place_went_unused(self, group: str) -> None:
+        now_s, known = self._fleet.now_s, self._unused_until_s
+        self._unused_until_s = {it: until_s for it, until_s in known.items() if until_s > now_s}
+        self._unused_until_s[group] = now_s + _WAITING_S
 
     def forget_outlooks(self) -> None:
         self._outlooks_at_s = -math.inf
@@ -264,7 +271,8 @@ class Admission:
             detail = f"Group {group!r} has {running} scans running, which is its share."
             raise _refusal("share", detail, (running + 1, most, "scans"))
         own = [other for other in place.ahead if other.group == group]
-        if own and (tail_s := outlook.tail_s([*own, scan], share if waiting else 1)) > USUAL_DEADLINE_S:
+        is_held = own or (waiting and self._unused_until_s.get(group, 0) > now_s)
+        if is_held and (tail_s := outlook.tail_s([*own, scan], share if waiting else 1)) > USUAL_DEADLINE_S:
             detail = f"Group {group!r} has its share of the cluster in use, and other groups need the rest."
             raise _refusal("share", f"{detail} Wait for its earlier scans.", (tail_s, USUAL_DEADLINE_S, "s"), wait_s=5)
         if scan.has_deadline and (tail_s := outlook.tail_s([scan])) > USUAL_DEADLINE_S:

@@ -23,3 +23,6 @@ So sectors, rings, phase retrieval, steps and half acquisitions did not change. 
 | tomoscan's number changes its sign | It is how far the stage rises. Its own merging script adds the number to each row, which agrees. Neither this nor NXtomo's sign was checked on a real helical scan |
 
 **A wrong guess.** Projections were grouped by the first and last row of their bands. A band that is taller than the detector has the same two at every offset, so a slice depended on its task. A test with a slow helix and binning found it.
+
+**Slits.** A row without beam spoils one slice of an ordinary scan, but it spoiled every slice of a helix, with errors of 0.4 to 1.9 and no warning. Leaving its lines out as bad ones left 0.15 to 0.25, since only narrow gaps are filled.
+So the storeys are made again once the flats have shown which rows are lit. That takes the flats of the whole detector in every task, or what counts as lit would depend on the task.

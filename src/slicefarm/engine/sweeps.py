@@ -2,7 +2,7 @@
 
 import functools
 import threading
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,6 +13,7 @@ from slicefarm.engine.rounding import Rounded
 from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.sectors.sector_sum import Closed, SectorSum
 from slicefarm.engine.steps.corrector import Corrector, behind_the_seam, calibration_for, runs_of_rows
+from slicefarm.engine.steps.detector import Calibration
 from slicefarm.engine.steps.stages import within
 from slicefarm.engine.summing import equal_runs
 from slicefarm.engine.sums_memory import KeptSector
@@ -98,22 +99,29 @@ class Sums:
         self._correctors: dict[RunningSum | SectorSum, Corrector] = {}
         self._catching_up = threading.Lock()
 
+        self._helices: list[tuple[Calibration, Callable[[range], None]]] = []
+        """Until the first projection. Each can begin again with only some rows lit."""
+
         def begin(some: range, one: ScanSettings, rows: range, centers: Sequence[float] = ()) -> None:
             kind = SectorSum if not exact and in_sectors(one) else RunningSum
-            parts = list[RunningSum | SectorSum]()
-            if one.corrections:
-                center, calibration = (
-                    one.center,
-                    calibration_for(one, rows, bool(exact)),
-                )
-                for run, storey in runs_of_rows(one, rows, threads.count):
+
+            def place(parts: list[RunningSum | SectorSum]) -> None:
+                places = ((part, row) for part in parts for row in range(part.count))
+                self._places |= {number - slices.start: place for number, place in zip(some, places, strict=True)}
+
+            def begin_corrected(calibration: Calibration, lit: range | None = None) -> None:
+                parts = list[RunningSum | SectorSum]()
+                for run, storey in runs_of_rows(one, rows, threads.count, lit):
                     parts.append(part := kind(behind_the_seam(storey), len(run), threads, run.start, centers))
-                    self._correctors[part] = Corrector(storey, run, threads, part, center, calibration)
+                    self._correctors[part] = Corrector(storey, run, threads, part, one.center, calibration)
+                place(parts)
+
+            if one.corrections:
+                begin_corrected(calibration := calibration_for(one, rows, bool(exact)))
+                self._helices += [(calibration, functools.partial(begin_corrected, calibration))] * bool(one.helix)
             else:
                 summed = settings if centers and isinstance(one, AsIn09) else one
-                parts.append(kind(summed, len(rows), threads, rows.start, centers))
-            places = ((part, row) for part in parts for row in range(part.count))
-            self._places |= {number - slices.start: place for number, place in zip(some, places, strict=True)}
+                place([kind(summed, len(rows), threads, rows.start, centers)])
 
         for some in [slices[first : last + 1] for first, last in runs_of(sorted(exact))] or [slices]:
             if not sweep:
@@ -153,6 +161,8 @@ class Sums:
     def add(self, kind: FrameKind, frames: np.ndarray) -> None:
         if frames.shape[1] != (height := self.bands.height_of(kind)):
             raise ValueError(f"Expected frames of {height} rows, not {frames.shape[1]}.")
+        if self._helices and kind == "projections":
+            self._keep_to_the_lit_rows()
         if self._references is not None and kind == "projections":
             self._feed(self._parts[0], kind, frames[:0])
             self._begin_exact_rows(self._parts[0].hopeless_rows(), self._references)
@@ -161,6 +171,15 @@ class Sums:
             self._feed(part, kind, frames)
         if self._references is not None:
             self._references.append((kind, frames.copy()))
+
+    def _keep_to_the_lit_rows(self) -> None:
+        """Only the flats show those."""
+        helices, self._helices = self._helices, []
+        for calibration, begin_again in helices:
+            if len(calibration.lit) < len(calibration.lines):
+                begin_again(calibration.lit)
+        self._parts = list(dict.fromkeys(part for part, _ in self._places.values()))
+        self._correctors = {part: self._correctors[part] for part in self._parts}
 
     def _feed(self, part: RunningSum | SectorSum, kind: FrameKind, frames: np.ndarray) -> None:
         if isinstance(part, SectorSum) and part.has_strayed:

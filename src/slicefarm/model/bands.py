@@ -29,8 +29,7 @@ class Bands(NamedTuple):
                 rows = helix.on_detector(lines.start + helix.offset(number), lines.stop + helix.offset(number))
                 start, stop = needed.get(number, (rows.start, rows.stop))
                 needed[number] = min(start, rows.start), max(stop, rows.stop)
-        size, passed = settings.bin, [one.with_margins(slices) for one in every]
-        rows = range(min(some.start for some in passed), max(some.stop for some in passed))
+        size, rows = settings.bin, settings.with_margins(slices)
         height = size * max(stop - start for start, stop in needed.values())
         return cls(rows, height, {k: min(size * start, rows.stop - height) for k, (start, _) in needed.items()})
 

@@ -46,9 +46,12 @@ class Helix:
         """What turns a slice's number into the detector's row at it, or just before it."""
         return math.floor(float(self.row_of_first_slice_at(self._angles_deg[projection])))
 
-    def storeys(self, slices: range) -> Iterator[tuple[range, range]]:
-        """Runs of these slices, each with its projections. Those never depend on which slices are asked for."""
-        for arc, alike in itertools.groupby(slices, self._summed_arc):
+    def storeys(self, slices: range, lit: range | None = None) -> Iterator[tuple[range, range]]:
+        """Runs of these slices, each with its projections. Those never depend on which slices are asked for.
+
+        If only some rows are `lit`, a slice does without the others, unless that leaves under half a turn.
+        """
+        for arc, alike in itertools.groupby(slices, lambda number: self._summed_arc(number, lit)):
             run = list(alike)
             yield range(run[0], run[-1] + 1), self._projections_in(*arc)
 
@@ -57,22 +60,15 @@ class Helix:
         """The projections of every storey."""
         return [projections for _, projections in self.storeys(range(self.slices))]
 
-    def rows_passed(self, slices: range, lines: range) -> range:
-        """The detector's rows that these lines pass over while any of these slices is in view."""
-        ends = [travel for number in (slices[0], slices[-1]) for travel in self._seen_arc(number)]
-        seen = self._projections_in(min(ends), max(ends))
-        least, most = sorted(map(self.offset, (seen[0], seen[-1])))
-        return self.on_detector(lines.start + least, lines.stop + most)
-
-    def level_view(self, place: float, is_full_turn: bool) -> tuple[range, range]:
-        """Half a turn or a whole one, this share along the scan, and the slices that are in view throughout."""
-        is_whole = is_full_turn and self.seen_deg >= min(self._end_deg, _AMPLE * 360)
-        travel_deg = min(self._end_deg, 360 if is_whole else self.seen_deg / _AMPLE if is_full_turn else 180)
+    def level_view(self, place: float, is_full_turn: bool, lit: range) -> tuple[range, range]:
+        """Half a turn or a whole one, this share along the scan, and the slices that stay in the `lit` rows."""
+        most_deg = (len(lit) - 1) / abs(self._speed) / _AMPLE
+        travel_deg = min(self._end_deg, max(180, min(360, most_deg)) if is_full_turn else 180)
         start_deg = place * (self._end_deg - travel_deg)
         window = self._projections_in(start_deg, start_deg + travel_deg)
         least, most = sorted(self.row_of_first_slice_at(self._angles_deg[k]) for k in (window[0], window[-1]))
-        first = min(max(0, math.ceil(-least)), self.slices - 1)
-        return window, range(first, max(first + 1, min(self.slices, math.floor(self.rows - most))))
+        first = min(max(0, math.ceil(lit.start - least)), self.slices - 1)
+        return window, range(first, max(first + 1, min(self.slices, math.floor(lit.stop - most))))
 
     def on_detector(self, start: int, stop: int) -> range:
         """An edge's row stands in for all beyond it."""
@@ -94,15 +90,20 @@ class Helix:
             )
 
     def _seen_deg_of(self, number: int) -> float:
-        start, end = self._seen_arc(number)
+        start, end = self._seen_arc(number, range(self.rows))
         return end - start + _HAIR / abs(self._speed)
 
-    def _seen_arc(self, number: int) -> tuple[float, float]:
-        start, end = sorted((edge - self.first_row - number) / self._speed for edge in (0, self.rows - 1))
+    def _seen_arc(self, number: int, rows: range) -> tuple[float, float]:
+        start, end = sorted((edge - self.first_row - number) / self._speed for edge in (rows[0], rows[-1]))
         return max(0, start), min(self._end_deg, end)
 
-    def _summed_arc(self, number: int) -> tuple[float, float]:
-        start, end = self._seen_arc(number)
+    def _summed_arc(self, number: int, lit: range | None) -> tuple[float, float]:
+        whole = self._on_a_grid(*self._seen_arc(number, range(self.rows)))
+        start, end = self._seen_arc(number, lit) if lit else whole
+        start, end = max(start, whole[0]), min(end, whole[1])
+        return self._on_a_grid(start, end) if lit and end - start >= self._half_deg - _HAIR else whole
+
+    def _on_a_grid(self, start: float, end: float) -> tuple[float, float]:
         needed_deg = 360 if end - start >= 360 - _HAIR else self._half_deg
         for grid in _GRIDS_DEG:
             first = math.ceil(start / grid - _HAIR) * grid

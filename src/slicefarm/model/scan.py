@@ -413,8 +413,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         return self.geometry.rows_for(rows_for(self.own_steps, slices, self.slices), self.phase_rows)
 
     def with_margins(self, slices: range) -> range:
-        """The detector's rows that these slices are made from, in any frame."""
-        rows = self.helix.rows_passed(slices, self.lines_for(slices)) if self.helix else self.lines_for(slices)
+        """The detector's rows that these slices are made from. A helix needs the flats of all, to see which are lit."""
+        rows = range(self.helix.rows) if self.helix else self.lines_for(slices)
         return range(self.bin * rows.start, self.bin * rows.stop)
 
     @property

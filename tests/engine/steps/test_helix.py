@@ -122,6 +122,21 @@ def test_a_sweep_of_the_rise_has_the_slices_of_whole_scans(threads):
             replace(sweep, row=30, values=values).applied_to(scan.settings)
 
 
+@pytest.mark.parametrize("size", [1, 2])
+def test_rows_behind_slits_are_done_without(threads, size):
+    scan, flaws, noise = Helical(rows=range(40)), [], np.random.default_rng(0)
+    truth = scan.volume(threads, bin=size)
+    for kind in ("flats", "projections"):
+        for unlit in (scan.frames[kind][:, :4], scan.frames[kind][:, -2:]):
+            unlit[:] = noise.normal(110, 3, unlit.shape)
+    whole, lit = scan.volume(threads, flaws=flaws, bin=size), slice(8 // size, -6 // size)
+    assert max(map(error, whole[lit], truth[lit])) < 0.02 * size**2 and not any(one.left_out for one in flaws[lit])
+    assert flaws[0].left_out and flaws[-1].left_out
+    assert scan.volume(threads, range(12, 13), bin=size).tobytes() == whole[12].tobytes()
+    search = engine.find_center(replace(scan.settings, center=None), scan.read_band)
+    assert search.center == pytest.approx(AXIS, abs=0.25)
+
+
 def test_blank_frames_cost_only_the_slices_that_they_would_have_shown(threads):
     scan, blanks = Helical(-40.0), tuple(range(100, 200))
     whole = scan.volume(threads)

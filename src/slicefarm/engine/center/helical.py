@@ -29,7 +29,8 @@ def level_views(settings: ScanSettings, read_band: ReadBand) -> Iterator[tuple[S
     for kind, numbers in few.items():
         for place, number in enumerate(numbers):
             calibration.add(kind, place, read_band(kind, range(number, number + 1), every_row))
-    for window, slices in dict.fromkeys(helix.level_view(place, settings.is_full_turn) for place in _PLACES):
+    lit = calibration.lit
+    for window, slices in dict.fromkeys(helix.level_view(place, settings.is_full_turn, lit) for place in _PLACES):
         used = tuple(settings.used_within(window))
         if len({settings.angles_deg[number] for number in used}) > 1:
             still = dict.fromkeys(("helical_rows_per_turn", "shifts_px", "distortion"), UNSET)

@@ -15,6 +15,7 @@ import numpy as np
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from slicefarm.engine.bad_projections import FEWEST_ANGLES
 from slicefarm.engine.rounding import Rounded, rounded
 from slicefarm.engine.running_sum import RunningSum
 from slicefarm.engine.steps.closing_flats import ClosingFlats
@@ -26,11 +27,12 @@ from slicefarm.engine.summing import Summing
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import READING
 from slicefarm.model.bands import Bands
+from slicefarm.model.helix import Helix
 from slicefarm.model.noise import follows_noise, least_noise_share
 from slicefarm.model.processing import CORRECTIONS
 from slicefarm.model.recipe import Flaws
-from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
-from slicefarm.model.sectors import as_summed, late_flats
+from slicefarm.model.scan import FrameKind, ScanSettings
+from slicefarm.model.sectors import LEAST_ANGLES, as_summed, in_sectors, late_flats
 from slicefarm.model.steps import at_stage, failed
 
 _CACHED_PIXELS, _STRETCH_PIXELS = 1 << 18, 1 << 22
@@ -72,20 +74,29 @@ def _is_put_off(settings: ScanSettings) -> bool:
     return settings.holds_sinograms and not (settings.steps or settings.margin_rows)
 
 
-def runs_of_rows(settings: ScanSettings, rows: range, cores: int) -> Iterator[tuple[range, ScanSettings]]:
+def runs_of_rows(
+    settings: ScanSettings, rows: range, cores: int, lit: range | None
+) -> Iterator[tuple[range, ScanSettings]]:
     """Runs of these rows that are summed together, each with the settings that pick its projections."""
     if not (helix := settings.helix):
         step = _FEW_ROWS * math.ceil(cores / _FEW_ROWS) if _is_put_off(settings) else len(rows)
         yield from ((rows[start : start + step], settings) for start in range(0, len(rows), step))
         return
     width = as_summed(settings).unbinned_slice_columns
-    for some, window in helix.storeys(rows):
+    for some, window in _storeys(settings, helix, rows, lit):
         changes: dict[str, Any] = {"pick_projections": tuple(settings.used_within(window)), "slice_width": width}
         if len({settings.angles_deg[number] for number in changes["pick_projections"]}) < 2:
             blanks = {*settings.blank_projections} if settings.blank_projections else set()  # Those are then left out.
             changes |= {"skip_projections": (), "blank_projections": UNSET}
             changes["pick_projections"] = tuple(sorted({*changes["pick_projections"], *blanks.intersection(window)}))
         yield some, replace(settings, **changes)
+
+
+def _storeys(settings: ScanSettings, helix: Helix, rows: range, lit: range | None) -> Iterator[tuple[range, range]]:
+    """Skips may leave too few of the projections in which a slice is lit."""
+    fewest = LEAST_ANGLES if in_sectors(settings) else FEWEST_ANGLES
+    for some, window in helix.storeys(rows, lit):
+        yield from [(some, window)] if len(settings.used_within(window)) >= fewest else helix.storeys(some)
 
 
 def calibration_for(settings: ScanSettings, rows: range, is_exact: bool) -> Calibration:
@@ -122,7 +133,7 @@ class Corrector:
         self._homes, self._places = mover.homes(self._used), mover.places(self._used)
         """(projection, row): the line that speaks for each row. (projection, line): its binned row on the detector."""
         self._usual_homes = self._homes[len(self._homes) // 2]
-        self._given, self._seen = dict.fromkeys(FRAME_KINDS, 0), 0
+        self._given, self._seen = dict(calibration.given), 0
         self._readings = np.empty((len(self._used), len(lines)), READING)
         self._detector: Detector | None = None
         self._closing: ClosingFlats | None = None

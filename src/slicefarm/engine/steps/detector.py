@@ -7,22 +7,25 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.lib.stride_tricks import sliding_window_view
 
 from slicefarm.engine.beam_change import halfway, steady_factors
-from slicefarm.engine.flat_field import FlatField, flat_field, no_references
+from slicefarm.engine.flat_field import FlatField, flat_field, least_beam, no_references
 from slicefarm.engine.medians import middle, scatter
 from slicefarm.engine.resampling import Resampler
 from slicefarm.engine.saturation import EVERY, clipped_pixels
 from slicefarm.engine.steps import _native
 from slicefarm.engine.summing import equal_runs
-from slicefarm.engine.verdicts import GOOD, READING, listed
+from slicefarm.engine.verdicts import FILL, GOOD, READING, listed
 from slicefarm.engine.zingers import Zingers
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 from slicefarm.model.sectors import late_flats
 
 _FEW, ROWS_AT_ONCE = 10, 64
-_ZINGER_SIGMAS = 5
+_ZINGER_SIGMAS, _TAPS = 5, 2
+_UNLIT = np.zeros((), READING)
+_UNLIT["blank"] = FILL
 
 
 def transmissions(lines: np.ndarray, out: np.ndarray | None = None) -> np.ndarray:
@@ -75,21 +78,21 @@ class Calibration:
         self, settings: ScanSettings, lines: range, band: range, late: int = 0, is_exact: bool = False
     ) -> None:
         self.lines, self.band, self._resampler = lines, band, resampler_of(settings, lines, band)
-        self._settings, self._given = self._resampler.settings, dict.fromkeys(FRAME_KINDS, 0)
+        self._settings, self.given = self._resampler.settings, dict.fromkeys(FRAME_KINDS, 0)
         self._exposures = no_references(len(lines), self._settings.columns)
         self._late, self.is_exact = late, is_exact
 
     def add(self, kind: FrameKind, first: int, frames: np.ndarray) -> None:
         """Those that it has already are passed over."""
-        if first == self._given[kind]:
-            self._given[kind] += len(frames)
+        if first == self.given[kind]:
+            self.given[kind] += len(frames)
             wanted = np.isin(range(first, first + len(frames)), self._settings.used(kind))
             self._exposures[kind].append(self._resampler(frames[wanted]))
 
     @functools.cached_property
     def whole(self) -> _Pixels:
         """By all the flats."""
-        assert self._given["flats"] == self._settings.flats, "Some flats have not come."
+        assert self.given["flats"] == self._settings.flats, "Some flats have not come."
         if self._late:
             _ = self._opening
         whole, self._exposures = self._measured(0), {}
@@ -108,6 +111,19 @@ class Calibration:
     @property
     def field(self) -> FlatField:
         return FlatField(*self.pixels[:3])
+
+    @functools.cached_property
+    def unlit(self) -> np.ndarray:
+        """Marks the rows that get no beam, and those that a map would blend with them. It needs all the rows."""
+        beams = self.field.beams()
+        is_dark = np.pad(~(beams >= least_beam(beams.tolist())), _TAPS)
+        return np.asarray(sliding_window_view(is_dark, 2 * _TAPS + 1).any(axis=1))
+
+    @property
+    def lit(self) -> range:
+        """From the first row that is not `unlit` to the last."""
+        rows = np.flatnonzero(~self.unlit).tolist() or range(len(self.lines))
+        return range(rows[0], rows[-1] + 1)
 
     @functools.cached_property
     def late_lines(self) -> np.ndarray:
@@ -186,6 +202,8 @@ class Detector:
         lines, readings = np.empty(frames.shape, np.float32), np.empty(frames.shape[:2], READING)
         for some, rows in self._runs(first, frames):
             logarithms, readings[some] = self._field(rows).corrected(frames[some])
+            if self._settings.helix:  # Such a row would spoil every slice that passes over it.
+                readings[some, self._calibration.unlit[rows]] = _UNLIT
             if self._pixels.change.size:
                 logarithms += self.shares[first:][some, None, None] * self._pixels.change[rows]
             np.negative(logarithms, out=lines[some])

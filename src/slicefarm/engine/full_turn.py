@@ -26,7 +26,7 @@ def check_geometry(settings: ScanSettings) -> None:
     if settings.helical_slices:
         raise invalid("Only a re-run has helical_slices. Leave it out.")
     if helix := settings.helix:
-        helix.require_volume()
+        helix.require_volume(settings.bin)
         for some in helix.windows:
             blanks = [number for number in settings.blank_projections or () if number in some]
             if len({settings.angles_deg[number] for number in (*settings.used_within(some), *blanks)}) < 2:

@@ -12,11 +12,13 @@ from collections.abc import Iterator, Sequence
 from typing import Any
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.wedges import FEWEST_ANGLES, missing_wedges
 
 NAME = "helical_rows_per_turn"
 _GRIDS_DEG = [22.5 / 2**halvings for halvings in range(8)]
 """A storey's projections begin and end on the coarsest of these that keeps its half turn, or its whole one."""
 _LEAST_TRAVEL_DEG, _HAIR = 175, 1e-6
+_HARMLESS_DEG, _HARMLESS_STEPS, _MOST_JUDGED = 10, 4, 200
 _AMPLE = 8 / 7
 """A level view of over half a turn keeps an eighth of the rows."""
 
@@ -60,6 +62,21 @@ class Helix:
         """The projections of every storey."""
         return [projections for _, projections in self.storeys(range(self.slices))]
 
+    def slices_with_wedges(self, used: Sequence[int]) -> list[int]:
+        """Those for which these projections miss part of half a turn. Of very many storeys, it looks at a sample."""
+        places = [(-1, self._angles_deg[0]), *((k, self._angles_deg[k]) for k in used)]
+        places.append((len(self._angles_deg), self._angles_deg[-1]))
+        harmless_deg = max(_HARMLESS_DEG, _HARMLESS_STEPS * self._end_deg / len(used))
+        gaps = [(a, b) for (a, start), (b, end) in itertools.pairwise(places) if abs(end - start) > harmless_deg]
+        storeys = self.storeys(range(self.slices)) if 0 < len(gaps) <= _MOST_JUDGED else ()
+        near = [it for it in storeys if any(a < it[1].stop and it[1].start <= b for a, b in gaps)]
+        found = list[int]()
+        for first in range(0, len(near), step := 1 + len(near) // _MOST_JUDGED):
+            own = used[bisect_left(used, near[first][1].start) : bisect_left(used, near[first][1].stop)]
+            if len(own) < FEWEST_ANGLES or missing_wedges([self._angles_deg[k] for k in own]):
+                found += (number for slices, _ in near[first : first + step] for number in slices)
+        return found
+
     def level_view(self, place: float, is_full_turn: bool, lit: range) -> tuple[range, range]:
         """Half a turn or a whole one, this share along the scan, and the slices that stay in the `lit` rows."""
         most_deg = (len(lit) - 1) / abs(self._speed) / _AMPLE
@@ -74,7 +91,7 @@ class Helix:
         """An edge's row stands in for all beyond it."""
         return range(min(max(start, 0), self.rows - 1), max(min(stop, self.rows), 1))
 
-    def require_volume(self) -> None:
+    def require_volume(self, bin: int) -> None:
         steps = [later - angle for angle, later in itertools.pairwise(self._angles_deg)]
         if min(steps, default=0) < 0 < max(steps):
             back = next(place for place, step in enumerate(steps, 1) if step * next(filter(None, steps)) < 0)
@@ -86,7 +103,8 @@ class Helix:
             raise invalid(f"{NAME} needs half a turn or more, but the angles cover {self._end_deg:.4g} degrees.")
         if self._seen_deg_of(0) < self._half_deg - _HAIR:
             raise invalid(
-                f"With this {NAME}, no height stays in view for half a turn. It must be under twice the rows."
+                f"With this {NAME}, no height stays in view for half a turn. Its size must be under about "
+                f"{2 * bin * (self.rows - 1):,}."
             )
 
     def _seen_deg_of(self, number: int) -> float:

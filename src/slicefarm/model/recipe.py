@@ -163,7 +163,7 @@ class Sweep(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
         for value in self.values * (self.setting == HELICAL):
             if not (helix := (one := self.at(settings, value)).helix):
                 raise invalid(f"A sweep of {HELICAL} cannot have 0, since that scan has another volume.")
-            helix.require_volume()
+            helix.require_volume(one.bin)
             one.slices_of(self.row, self.row + 1)
         # No other checks or margins depend on the angles, and going through 30,000 for each would take seconds.
         few = {"angles_deg": (0.0,), "turn": None, "skip_projections": (), "shifts_px": settings.shifts_of([0])}
@@ -412,7 +412,12 @@ def warnings_about(
     pixels, angles, found = rows * (settings.columns // settings.bin), settings.chosen.angles, list[str]()
     gone = {k for some in flaws.left_out if some.kind == "projections" and 2 * some.rows >= rows for k in some.frames}
     left = [settings.angles_deg[k] for k in settings.used("projections") if k not in gone] if gone else []
-    if wedges := missing_wedges(left) if gone else settings.wedges:
+    if lacking := settings.slices_with_wedges:
+        found.append(
+            f"For slices {runs(lacking)} of the helix, the angles miss a wedge of the half turn. "
+            "Expect streaks, smeared edges and wrong values in those."
+        )
+    elif wedges := missing_wedges(left) if gone else settings.wedges:
         missing = " and ".join(f"{end - start:.4g} degrees from {start:g} to {end:g}" for start, end in wedges)
         found.append(
             f"The angles do not cover a half turn. Modulo 180, they miss a wedge of {missing}. "

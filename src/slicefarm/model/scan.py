@@ -360,6 +360,11 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         return missing_wedges(self.chosen.angles_deg)
 
     @functools.cached_property
+    def slices_with_wedges(self) -> list[int]:
+        """Of a helix, where each has its own angles."""
+        return self.helix.slices_with_wedges(self._used_projections) if self.helix else []
+
+    @functools.cached_property
     def margin_rows(self) -> int:
         """A slice is made from its own bin of rows, and from up to this many above it and below it."""
         return self.phase_rows + self.geometry.margin_rows + most_margin(self.own_steps)

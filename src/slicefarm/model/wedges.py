@@ -9,7 +9,7 @@ WIDEST_FILLED_DEG = 25
 _WEDGE_DEG, _WEDGE_RATIO = 10.0, 4.0
 _BY_CHANCE = 1e-4
 """Any gap over `_WEDGE_DEG` is also a wedge if random angles would leave it less often than this."""
-_FEWEST_ANGLES = 16
+FEWEST_ANGLES = 16
 _PER_DEG = 10
 """Directions are rounded, so that repeats count once and little is left to sort."""
 _HALF_TURN = 180 * _PER_DEG
@@ -28,7 +28,7 @@ def stands_out(widest_deg: float, next_deg: float) -> bool:
 
 def missing_wedges(angles_deg: Sequence[float]) -> list[tuple[float, float]]:
     """Widest first, each as its two edges in degrees. The lower edge comes first, and is below 180."""
-    if len(angles_deg) < _FEWEST_ANGLES:
+    if len(angles_deg) < FEWEST_ANGLES:
         return []
     seen = sorted({round(angle * _PER_DEG) % _HALF_TURN for angle in angles_deg})
     gaps = sorted(itertools.pairwise([*seen, seen[0] + _HALF_TURN]), key=lambda edges: edges[0] - edges[1])

@@ -1,5 +1,7 @@
 """Helical scans. test_pairs.py crosses them with the other features."""
 
+import re
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -8,7 +10,7 @@ from slicefarm import engine
 from slicefarm.model.bands import Bands
 from slicefarm.model.errors import Problem
 from slicefarm.model.lens import Lens
-from slicefarm.model.recipe import Recipe, Sweep
+from slicefarm.model.recipe import Flaws, Recipe, Sweep, warnings_about
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import in_sectors
 from tests.engine.steps.scans import Held, error
@@ -135,6 +137,20 @@ def test_rows_behind_slits_are_done_without(threads, size):
     assert scan.volume(threads, range(12, 13), bin=size).tobytes() == whole[12].tobytes()
     search = engine.find_center(replace(scan.settings, center=None), scan.read_band)
     assert search.center == pytest.approx(AXIS, abs=0.25)
+
+
+@pytest.mark.parametrize("is_skipped", [True, False])
+def test_a_run_of_missing_projections_warns_of_the_slices_that_it_leaves_a_wedge(is_skipped):
+    def warned(settings):
+        return " ".join(warnings_about(settings, None, Flaws(), settings.slices))
+
+    angles, gap = np.arange(900.0), tuple(range(400, 490))
+    lacking = declared(24, angles, 16, skip_projections=gap) if is_skipped else declared(24, np.delete(angles, gap), 16)
+    first, last = map(int, re.search(r"slices (\d+)\D+(\d+) of the helix", warned(lacking)).groups())
+    for slices, window in lacking.helix.storeys(range(lacking.slices)):
+        directions = {lacking.angles_deg[number] % 180 for number in lacking.used_within(window)}
+        assert (first <= slices[0] <= last) == (len(directions) <= 170)
+    assert not warned(declared(24, angles, 16)) and not warned(declared(6, angles, 16, skip_projections=gap))
 
 
 def test_blank_frames_cost_only_the_slices_that_they_would_have_shown(threads):

@@ -50,6 +50,7 @@ class Declared(Entry, frozen=True, kw_only=True):
     """It only takes up a place: it never gets a frame, and is too slow to stall."""
     searched: bool = False
     """It has no centre."""
+    has_steps: bool = False
     source: str = ""
     """The scan of which it is a re-run. It then has no frames of its own."""
     asked: Rerun | None = None

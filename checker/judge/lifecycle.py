@@ -42,7 +42,7 @@ CONFLICTS: dict[Action, set[str]] = {
 def documented_answers(story: Story) -> Iterator[str]:
     for call in story.calls:
         codes = CODES | {409: CONFLICTS.get(call.action, set())}
-        if call.action in ("open", "reopen"):
+        if story.declared.has_steps and call.action in ("open", "reopen"):
             codes[503] = codes[503] | {"trying_steps"}
         if call.malformed or call.status not in STATUSES[call.action] | ANY_REQUEST:
             yield f"{cite(call)} {call.malformed}"

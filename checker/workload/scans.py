@@ -80,7 +80,7 @@ class Scan:
         } | ({"deadline_s": self.deadline_s} if self.deadline_s else {})
 
     def declared(self, **marks: Any) -> Declared:
-        frames = list(self.frames)
+        frames, marks = list(self.frames), marks | {"has_steps": "steps" in self.recipe}
         return Declared(
             scan=self.name, rows=self.rows, frames=frames, updates=self.updates, searched=self.searched, **marks
         )
@@ -118,6 +118,7 @@ class Remake:
 
     def declared(self, optional: bool) -> Declared:
         facts: dict[str, Any] = {"source": self.source.name, "asked": self.asked, "lacks": list(self.lacks)}
+        facts["has_steps"] = "steps" in self.source.recipe
         return Declared(scan=self.name, rows=self.rows, frames=[], optional=optional, **facts)
 
 

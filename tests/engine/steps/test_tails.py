@@ -120,6 +120,17 @@ def test_no_more_is_missed_of_a_fine_or_faint_change_than_of_the_flats_own_noise
     assert missed(scan) < 1.1 * missed(steady)
 
 
+def test_stripes_of_the_beam_that_the_closing_flats_take_out_are_not_steadied_too(threads):
+    scan, stripes = copy.copy(in_a_beam(0, False)), 0.03 * np.sin(np.add.outer(range(24), range(512)))
+    scan.frames = dict(scan.frames)
+    for kind in ("flats", "projections"):
+        time = ((np.arange(count := len(scan.frames[kind])) + 0.5) / count)[:, None, None]
+        light = (scan.frames[kind] - 100.0) * np.exp(stripes * (time.round() if kind == "flats" else time))
+        scan.frames[kind] = np.rint(light + 100).astype("u2")
+    late, first = (scan.volume(threads, ROWS, shifts_px=JITTER, tolerance=0, steps=it) for it in ([], ["scale_slice"]))
+    assert error(late, first) < 2e-3
+
+
 def test_closing_flats_overrule_opening_ones_that_all_show_the_sample(threads):
     sound, scan = in_a_beam(0, False), Held(WIDE)
     scan.frames["flats"][:5] = scan.frames["projections"][0]

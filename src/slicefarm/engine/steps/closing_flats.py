@@ -60,8 +60,11 @@ class ClosingFlats:
         return ~is_fit
 
     def changed(self, first: int, lines: np.ndarray) -> np.ndarray:
-        """These projections, each with its own change, behind the stages."""
-        return self._stages(first, lines + np.stack([self._change(first + place) for place in range(len(lines))]))
+        """These projections, each with its own change."""
+        changed = np.empty(lines.shape, np.float32)
+        for place, line in enumerate(lines):
+            np.add(line, self._change(first + place), out=changed[place])
+        return changed
 
     def _missed(self, change: _Change) -> Iterator[np.ndarray]:
         """Each row's mean square of what the fit leaves of it, for each size of bins."""

@@ -51,6 +51,21 @@ Fourteen scans of random shapes, rates and deadlines were offered to three or si
 **What is left** is in the dealing, and the old rules had it too. In three of the four seeds memory is short, and the earlier scan's rows go unevenly to the workers that have room, or come back so after a loan.
 In the fourth a scan was charged 1.0 s and lost 2.1. Neither was mended, and the first has an expected failure.
 
+## The link leaks past the order
+
+A model testing from outside sent small scans behind a large one on a link of 3 MB/s, where a slice takes a quarter of a second, and killed the leader. The large one's tail went from 21.5 s to about 30, against 23.6 at most without the takeover.
+The order and the charges were intact. Two things give the link to scans that wait. A new leader sets no windows until its first round, so all set out at once.
+And few long transfers make a full link look under 80% used, so every scan gets one on each worker. In one run that burst then raised the link's reading to 4.5 MB/s, which kept it so. On crowded cores some also got through before the takeover.
+
+| Two runs each, on a crowded machine | The large scan's tail, s |
+|---|---|
+| No spare transfers in a term's first 5 s | 28.3, 31.5 |
+| None at all | 28.0, 28.0 |
+| Until the first round, a window only for each worker's first scan | 30.6, 31.4 |
+| The last two together | 23.7, 25.0 |
+
+**It is open.** Without spare transfers, one stuck worker would stop every later scan. They should be limited, and charged to the scans ahead.
+
 ## The leader's time
 
 With 1,000 workers and 150 re-runs of the Kestrel scan waiting, on the pure core and a crowded machine:

@@ -23,6 +23,8 @@ class Inspected(abc.ABC):
     archive_dir: Path
     scrubbing_s = 0.0
     """How much longer damage may last, in a run with so many blobs that a store needs minutes to read them."""
+    alarms: Sequence[str] = ()
+    """The codes that health had at the last look of a wait for repair."""
 
     @abc.abstractmethod
     def members(self) -> dict[Node, Path]:
@@ -79,6 +81,7 @@ class Inspected(abc.ABC):
         status = await client.cluster()
         if status is None or not status.admitting:
             return "no coordinator is admitting"
+        self.alarms = [alarm.code for alarm in status.health.alarms] if status.health else []
         healthy = {store.name for store in status.stores if store.healthy}
         healthy |= {worker.name for worker in status.workers if worker.healthy}
         if unhealthy := {node.name for node in self.members() if node.role in ("store", "worker")} - healthy:

@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import itertools
+import math
 import random
 from collections.abc import Awaitable, Collection
 
-from checker.history import History, Remains
+from checker.history import Fault, History, Remains
 from checker.judge import judge
 from checker.lab.inspection import drained, settled_audit
 from checker.run import ROLLBACK_WATCH_S
@@ -71,6 +73,10 @@ async def _settle(rig: Rig, client: Client, saboteur: Saboteur, work: Work) -> N
     async with asyncio.timeout(FINISH_WITHIN_S):
         await work.read_back()
     await rig.wait_for_repair(client, saboteur.damaged, tidy=True)
+    if "unconfirmed_deletions" in rig.alarms and _may_doubt_deletions(history):
+        async with rig.client() as operator:
+            await operator.confirm_deletions()
+        await rig.wait_for_repair(client, saboteur.damaged, tidy=True)
     if work.series and not work.series.is_deleted:
         async with rig.client() as operator:
             history.add(await settled_audit(rig, client, work.series.blobs, (await operator.recipe(series.NAME)).id))
@@ -78,6 +84,17 @@ async def _settle(rig: Rig, client: Client, saboteur: Saboteur, work: Work) -> N
         history.add(await settled_audit(rig, client))
     async with asyncio.timeout(FINISH_WITHIN_S):
         await work.read_frames()  # Only now, since a read would mend the damage that scrubbing has to find.
+
+
+def _may_doubt_deletions(history: History) -> bool:
+    """Two stores were down together after a fault of the ledger. docs/erasing.md then asks for the operator's word."""
+    faults = [each for each in history.entries if isinstance(each, Fault)]
+    since_s = min((fault.start_s for fault in faults if "ledger" in fault.roles), default=math.inf)
+    outages = [(node, fault) for fault in faults for node in fault.nodes if node.startswith("store")]
+    return any(
+        one != other and max(its.start_s, others.start_s, since_s) < min(its.end_s, others.end_s)
+        for (one, its), (other, others) in itertools.combinations(outages, 2)
+    )
 
 
 async def _empty_a_store(rig: Rig, client: Client, rng: random.Random) -> None:

@@ -6,7 +6,7 @@ from tests.checker.histories import fault
 def test_a_failed_run_is_kept_and_printed_with_its_faults_although_its_seed_passes_later(tmp_path, monkeypatch, capsys):
     verdicts = [{}, {"two_copies": ["a frame has one"]}]
 
-    def run_seed(seed, kinds, out, etcd):
+    def run_seed(seed, kinds, out, etcd, cache):
         (out / "store-0.log").write_text(str(len(verdicts)))
         return History([fault("kill", 1, 2)]), verdicts.pop()
 

@@ -40,7 +40,7 @@ def test_the_tutorial_ends_with_a_centred_volume(shared, tmp_path, monkeypatch):
     before, after = np.float64(re.findall(r"--stage-um (\S+) (\S+)", PAGE))
     moves = np.float64(re.findall(r"move x by (\S+) um .* y by (\S+) um", "\n".join(printed))[-1])
     assert np.abs(before + moves - after).max() < 0.15
-    assert float(re.search(r"([\d.]+) pixels off the axis", "\n".join(printed))[1]) < 0.2
+    assert float(re.findall(r"([\d.]+) pixels off the axis", "\n".join(printed))[-1]) < 0.2
     pictures = {path.name for path in (tmp_path / "pin-sweep-70").glob("*.png")}
     assert len(pictures) == 13 and pictures >= set(re.findall(r"center_[\d.]+png", PAGE))
     volume = np.load(tmp_path / "pin.npy")

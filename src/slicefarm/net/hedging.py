@@ -231,7 +231,10 @@ class Hedger:
             needed *= _DELAYS_BEYOND_THE_BUDGET
             first, delays = max(lateness, key=lambda each: each[1])
             waited_s, since_s = time.monotonic() - first.began_s, time.monotonic() - self._hedged_s
-            if delays * since_s < needed * waited_s or (self._hedges_left < 0 and waited_s < _WAIT_IN_DEBT_S):
+            # One that has long been overtaken needs no turn. Others have shown that there is room.
+            is_left_behind = waited_s > max(_WAIT_IN_DEBT_S, _MUCH_QUICKER * self._overtaking_s(first))
+            has_turn = delays * since_s >= needed * waited_s and (self._hedges_left >= 0 or waited_s >= _WAIT_IN_DEBT_S)
+            if not (has_turn or is_left_behind):
                 return False
         elif self._is_eager:  # The fewer are left, the more it keeps them for the worst stragglers.
             needed *= math.sqrt(_MOST_HEDGES / self._hedges_left)

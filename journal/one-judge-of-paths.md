@@ -65,6 +65,9 @@ While the ledger stalls, every frame takes a second or two, and that became the 
 So a transfer is also due once a later one has ended eight times as quickly elsewhere, and its own path has completed nothing like it since.
 Of two paths with strikes, the one that was struck last is the worse, since the fault may have moved.
 
-Whether this shortens the slowest acknowledgements at full size was not measured.
+Beyond the budget, all late transfers shared one hedge at a time. A store's partner in a lossy rack passed enough transfers to get no strike, and one frame then waited 4 s, in one simulated seed of twelve.
+So a transfer that has waited 1.5 s, and eight times as long as a later one elsewhere, needs no turn. Sixteen seeds of sixteen then kept the 3 s. That was not run on real nodes.
+
+At full size the slowest acknowledgements are [as before](where-the-time-goes.md#the-fourth-question).
 
 **Tests.** `tests/net/test_paths.py` and `tests/system/test_sick_paths.py`.

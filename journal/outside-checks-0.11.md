@@ -43,3 +43,21 @@ A model that had not written [the rules for cut-off stores and leaders](sick-nod
 | In the simulator, with 300 kB/s from each store to the others, all three took themselves for cut off. A scan that takes 46 s without that rule was unfinished after 150 s | The trial shared the full links. Each refusal ended writes that were still moving, and they were sent again | A copy whose bytes move counts as progress. The scan takes 46 s again |
 | At cluster version 7, a leader that heard no store still led after 60 s | The earlier rule was gone, and appeals wait for version 8 | That rule holds until version 8 |
 | When nodes lose each new leader in turn, the lead moves after 3, 3, 3, 7, 7, 17 and 17 s | A coordinator that has given way rests, even if the leader hears nobody | None. The rest is what keeps the lead from flapping, and it can reach five minutes |
+
+## The queue, one server, expiry, helices and fans
+
+Two models that had written none of it tried these on the real programs, on a crowded machine.
+
+| Found | State |
+|---|---|
+| Closing flats behind drifting shifts or a helix made wide slices worse than none, by twice the photon noise and with no warning | Fixed, to a fiftieth of the noise. A change as faint as the flats' own noise is only fitted |
+| A helix that lacked a run of projections had no warning of its wedge | Fixed |
+| After a restore, `keep --undo` let a rebuilt scan expire at once | Fixed |
+| `keep` was refused while a manifest was out of reach, and the scan then expired | Fixed |
+| Under TLS, a large answer to `Connection: close` hung up 10 s late | Fixed |
+| After a takeover on a full, slow link, later scans cost an accepted one 8 to 9 s | **Open.** It has an expected failure |
+
+What held: three loaded upgrades from 00e9ef5e and back, with 555 scans and re-runs and six series, though many more were refused; the rounding's bound in about 450 scans; a cluster's bytes in 30; and 90 races of three senders, of which nine reached a handover.
+Not tried: sweeps, phase retrieval and wide slices during an upgrade; followers or series in a handover; sick nodes that move a lead; and queues that lack memory.
+
+One of them read the changed checks. Three had been weakened with no reason, and are mended. Two new fault runs with sick machines fail their time limits, and are expected failures. [The queue's](one-queue.md) changed checks are its decided conflicts, but for a limit on forecasts that rose from 5 to 15.

@@ -130,3 +130,31 @@ The re-run took 9.3 s. Golden angles wait for the link alone, 1,500 angles for t
 
 Fans, a shorter closing, drawn streaks, backups that go by a worker's own pace, the balance of re-runs, the queue's one rule and the judging of leaders' networks were each measured on a few crowded cores, or in a model.
 **Do their gains hold on unequal machines behind a real link, and does any lead move in a sound cluster whose network is full?** The layout is the same, with one run of each recipe.
+
+The code is that of 24867c45, and rounding follows the noise. Every slice had the reference's digest, and no lead moved.
+
+| Seconds | Ordinary | Again | Full turn | Phase | 1,500 angles | Interlaced | Half acquisition | Flats last, plain | Golden, plain |
+|---|---|---|---|---|---|---|---|---|---|
+| **Tail** | **2.84** | **2.89** | **3.62** | **3.87** | **3.34** | **3.49** | **20.3** | **7.24** | **5.17** |
+| First look | 1.59 | 1.09 | 2.04 | 1.64 | 1.10 | 1.83 | 6.96 | 2.96 | 0.80 |
+| An acknowledgement: slowest 1% | 1.53 | 1.80 | 1.35 | 0.90 | 1.27 | 1.39 | 0.98 | 1.06 | 1.48 |
+| Added: half of them; the last | 1.04; 1.26 | 0.65; 0.92 | 1.22; 1.86 | 1.41; 1.99 | 0.63; 0.95 | 1.39; 1.72 | 5.60; 11.8 | 3.85; 6.83 | 0.30; 0.49 |
+| Stored: half of them; the last | 2.03; 2.67 | 1.63; 2.68 | 2.63; 3.45 | 3.00; 3.73 | 1.85; 3.09 | 2.59; 3.38 | 15.4; 20.2 | 5.57; 7.07 | 4.04; 5.05 |
+| Backups | 0 | 1 | 12 | 16 | 0 | 0 | 24 | 5 | 0 |
+
+The re-run took 8.6 s. A half acquisition still returned 23.6 GB, and repeated 23% of its updates.
+**One run at 1e-4 had a growing backlog of frames, acknowledgements of up to 8.9 s and a tail of 6.8 s.** Its cause is not known.
+
+The slow acknowledgements looked like the cost of [fewer hedges](one-judge-of-paths.md). So three versions then took two turns each on the same machines, with the ordinary scan:
+
+| | 78288747 | 24867c45 with the earlier hedges | 24867c45 |
+|---|---|---|---|
+| Tail, s | 2.32, 2.35 | 3.06, 3.52 | 2.85, 2.45 |
+| First look, s | 1.20, 0.89 | 1.57, 1.33 | 1.00, 1.91 |
+| An acknowledgement: slowest 1%, s | 0.86, 0.97 | 1.08, 0.91 | 0.91, 0.81 |
+| Stored by 90% of the workers, s | 1.93, 1.94 | 2.39, 2.51 | 2.40, 2.13 |
+| Workers' core-seconds | 525, 540 | 487, 517 | 515, 499 |
+
+- **That guess was wrong.** In turn, the acknowledgements are alike, so the machines had been slower earlier.
+- **The ordinary scan has gained nothing, and was slower in all six runs than the earlier commit in its two.** The cause is not known. Suspect the search, which now ends later on busy cores, and the longer closing of the slowest workers.
+- The earlier commit took 3.2 and 3.5 s on the third question's machines. So a gain of under a second between two tables says nothing. Only phase retrieval and 1,500 angles moved by more.

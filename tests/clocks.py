@@ -10,6 +10,7 @@ pyproject.toml loads this before slicefarm, which binds `time.monotonic` in defa
 """
 
 import contextlib
+import gc
 import inspect
 import math
 import os
@@ -52,6 +53,9 @@ class _Clock:
         step_s = time.thread_time() - self._computed_s
         self.advance(max(least_s, step_s * (step_s > _LONG_STEP_S)))
         self._computed_s += step_s
+
+    def leave_out(self, seconds):
+        self._computed_s += seconds
 
     def reach(self, moment_s):
         with self._lock:
@@ -113,6 +117,13 @@ def select(selector, timeout=None):
     return _select(selector, None if timeout is None else left_s)
 
 
+def _leave_out_collections(phase, _):
+    """Their length depends on what earlier tests have left in this process."""
+    if own := _own_clock():
+        own.leave_out(time.thread_time() * (1 if phase == "stop" else -1))
+
+
+gc.callbacks.append(_leave_out_collections)
 time.monotonic, time.clock_gettime, time.sleep = monotonic, clock_gettime, sleep
 selectors.DefaultSelector.select = select
 

@@ -85,6 +85,10 @@ class Bridges(contextlib.ExitStack):
         bridge.says("Connected to")
         return bridge
 
+    def has_let_go(self):
+        """Of every frame. A status counts one a little before its sender hears that it is saved."""
+        return not any(file.name.removesuffix(".draft").isdecimal() for file in (self.spool / "frames").iterdir())
+
     def held_files(self):
         return [file for file in (self.spool / "frames").iterdir() if file.name.isdecimal()]
 

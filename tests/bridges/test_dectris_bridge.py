@@ -201,7 +201,7 @@ def test_a_stopped_or_killed_bridge_keeps_what_it_holds_for_the_next(start_farm,
     bridge = bridges.connect(*flags)
     send(dectris, stream[:12])
     bridge.name(scans[0])
-    eventually(lambda: saved_frames(farm, scans[0]) == 7)
+    eventually(lambda: saved_frames(farm, scans[0]) == 7 and bridges.has_let_go())
     for store in stores:
         farm.kill(store)
     send(dectris, stream[12:36])  # Up to the middle of the second scan's projections.

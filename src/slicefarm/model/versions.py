@@ -15,6 +15,7 @@ version by *finalising* the upgrade. Versions are numbered like the formats of f
     A new scan is bound to one acquisition, and workers hear of its last frames before their records.
     A scan may have corrections, such as steps. Leaders count usage, and scans may expire.
     A standby appeals to a leader that nodes cannot reach. Reports leave out long lists that have not changed.
+    This is release 0.11.0.
 """
 
 from typing import NamedTuple

@@ -21,8 +21,9 @@ from benchmarks.flags import chosen, flag, parser_for, run
 from slicefarm.blobs.bands import pack_frame, row_shape, unpack_bands
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.heap import keep_freed_memory
-from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages.workers import Usage
+from slicefarm.model.nodes import LedgerNode, Node, StoreNode
 from slicefarm.model.records import Record, blob_name, digest_of
 from slicefarm.net.accepting import accepting
 from slicefarm.net.calls import node_session

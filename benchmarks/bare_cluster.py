@@ -17,7 +17,8 @@ from slicefarm.local.limits import raise_open_file_limit
 from slicefarm.local.plan import LocalPlan
 from slicefarm.local.ports import Ports
 from slicefarm.local.processes import Program, supervising
-from slicefarm.model.config import ClusterConfig, Node
+from slicefarm.model.config import ClusterConfig
+from slicefarm.model.nodes import Node
 
 
 @dataclass(frozen=True)

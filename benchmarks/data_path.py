@@ -29,8 +29,9 @@ from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.client import AsyncClient
 from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.local.cluster import LocalPlan, local_cluster
-from slicefarm.model.config import Capacities, Node, WorkerSettings, load_config
+from slicefarm.model.config import Capacities, WorkerSettings, load_config
 from slicefarm.model.errors import Problem
+from slicefarm.model.nodes import Node
 from slicefarm.model.old_formats import decode_header
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import HEADERS_PREFIX

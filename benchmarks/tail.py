@@ -30,8 +30,9 @@ from slicefarm.detector.children import run_in_children
 from slicefarm.detector.schedule import Share
 from slicefarm.detector.start import CommonStart
 from slicefarm.local.cluster import LocalPlan, local_cluster
-from slicefarm.model.config import Placement, WorkerSettings
+from slicefarm.model.config import WorkerSettings
 from slicefarm.model.errors import invalid
+from slicefarm.model.nodes import Placement
 
 _BYTES_PER_S_A_SENDER = 300e6
 

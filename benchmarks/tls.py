@@ -16,8 +16,8 @@ from benchmarks.flags import parser_for, run
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.local.limits import raise_open_file_limit
 from slicefarm.local.ports import Ports
-from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
+from slicefarm.model.nodes import Node
 from slicefarm.net.accepting import accepting
 from slicefarm.net.calls import open_session, pool_of
 from slicefarm.net.certificates import authority_pem

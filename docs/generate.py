@@ -18,7 +18,8 @@ import typer
 
 from slicefarm.cli import app
 from slicefarm.coordinator.api.openapi.operations import OPERATIONS, PARAMETERS
-from slicefarm.model.config import Capacities, ClusterConfig, LedgerNode, Node, StoreNode, WorkerSettings
+from slicefarm.model.config import Capacities, ClusterConfig, WorkerSettings
+from slicefarm.model.nodes import LedgerNode, Node, StoreNode
 from slicefarm.model.processing import SETTINGS
 
 FOLDER = Path(__file__).parent

@@ -28,8 +28,8 @@ from aiohttp import web
 from slicefarm.blobs.bands import pack_frame
 from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.heap import keep_freed_memory
-from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
+from slicefarm.model.nodes import Node
 from slicefarm.model.records import digest_of
 from slicefarm.net.certificates import authority_pem
 from slicefarm.net.front import Front, Request, route

@@ -15,8 +15,8 @@ import uvloop
 from OpenSSL import SSL
 
 from slicefarm.blobs.heap import keep_freed_memory
-from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
+from slicefarm.model.nodes import Node
 from slicefarm.net.certificates import authority_pem
 from slicefarm.net.connections import Connection, Connections
 from slicefarm.net.keys import server_keys

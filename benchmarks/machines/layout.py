@@ -9,7 +9,8 @@ import msgspec
 from benchmarks.flags import flag
 from slicefarm.client.access import operator_access
 from slicefarm.local.processes import Program
-from slicefarm.model.config import ClusterConfig, LedgerNode, Node, Placement, StoreNode, WorkerSettings
+from slicefarm.model.config import ClusterConfig, WorkerSettings
+from slicefarm.model.nodes import LedgerNode, Node, Placement, StoreNode
 
 
 def _hosts(text: str) -> tuple[str, ...]:

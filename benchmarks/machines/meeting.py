@@ -15,9 +15,9 @@ from aiohttp import web
 
 from benchmarks.machines.layout import Layout
 from slicefarm.local.processes import Program
-from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.nodes import Node
 from slicefarm.net.calls import call, open_session
 from slicefarm.net.keys import server_keys
 from slicefarm.net.server import message_response, read_message

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Literal
 
-from slicefarm.model.config import Placement
+from slicefarm.model.nodes import Placement
 
 Role = Literal["ledger", "coordinator", "store", "worker"]
 

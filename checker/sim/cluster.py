@@ -16,8 +16,9 @@ from slicefarm.client.access import operator_access
 from slicefarm.client.asynchronous import PATIENCE_S, AsyncClient
 from slicefarm.coordinator.node import run_coordinator
 from slicefarm.ledger.node import serve_ledger
-from slicefarm.model.config import Capacities, ClusterConfig, LedgerNode, Node, StoreNode, WorkerSettings, node_named
+from slicefarm.model.config import Capacities, ClusterConfig, WorkerSettings, node_named
 from slicefarm.model.errors import Problem
+from slicefarm.model.nodes import LedgerNode, Node, StoreNode
 from slicefarm.net.keys import for_role
 from slicefarm.store.node import start_store
 from slicefarm.worker.node import run_worker

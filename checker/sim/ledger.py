@@ -34,8 +34,8 @@ from slicefarm.ledger.protocol import (
     loss_record,
     rolled_back,
 )
-from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.nodes import LedgerNode
 from slicefarm.model.records import LOSS_KEY
 from slicefarm.net.loops import run_together
 

@@ -18,9 +18,9 @@ from experiments.dask.saved import SavedFrames
 from slicefarm import engine
 from slicefarm.client.retries import Retrier
 from slicefarm.ledger.client import Ledger, open_ledger
-from slicefarm.model.config import Node
 from slicefarm.model.messages.work import Result
 from slicefarm.model.messages.workers import WorkerOrders, WorkerReport
+from slicefarm.model.nodes import Node
 from slicefarm.model.old_formats import (
     decode_header,
 )

@@ -17,9 +17,10 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.blobs.protocol import Link
 from slicefarm.ledger.client import open_ledger
-from slicefarm.model.config import Node, load_config
+from slicefarm.model.config import load_config
 from slicefarm.model.credentials import Credentials, Key, LinkKey, RoleKey
 from slicefarm.model.errors import Problem
+from slicefarm.model.nodes import Node
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import OPEN, ScanKeys
 from slicefarm.net.calls import node_session

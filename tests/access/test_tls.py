@@ -14,8 +14,9 @@ from aiohttp import web
 from slicefarm import Client, Problem, ScanSettings
 from slicefarm.local.cluster import local_cluster
 from slicefarm.local.ports import Ports
-from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.credentials import Credentials
+from slicefarm.model.nodes import LedgerNode, Node, StoreNode
 from slicefarm.net.calls import call, node_session, open_session
 from slicefarm.net.certificates import authority_pem
 from slicefarm.net.keys import keys_of

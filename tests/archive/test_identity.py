@@ -13,9 +13,9 @@ import pytest
 from slicefarm.archive.folder import FolderArchive
 from slicefarm.archive.identity import Identity, follow_move
 from slicefarm.ledger.places import LedgerPlaces, Mark, Places, places_of
-from slicefarm.model.config import LedgerNode, Node
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.membership import Membership
+from slicefarm.model.nodes import LedgerNode, Node
 from slicefarm.net.calls import node_session
 from tests.ledger.conftest import etcd  # noqa: F401
 from tests.ledger.rig import ALL, TIMEOUT_S

@@ -4,7 +4,7 @@ import msgspec
 from aiohttp import web
 
 from slicefarm.blobs.client import Stores
-from slicefarm.model.config import StoreNode
+from slicefarm.model.nodes import StoreNode
 from slicefarm.net.calls import node_session
 from slicefarm.net.keys import keys_of
 from slicefarm.net.server import message_response

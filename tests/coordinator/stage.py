@@ -8,11 +8,12 @@ from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.scan_values import build_scan, compacted_values, link_rerun
 from slicefarm.coordinator.core.writes import take_batch
 from slicefarm.model.blocks import Block, add_entries
-from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages.probes import Rates
 from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.messages.work import Progress, Result
 from slicefarm.model.messages.workers import WorkerReport
+from slicefarm.model.nodes import LedgerNode, Node, StoreNode
 from slicefarm.model.old_formats import (
     headers_in,
 )

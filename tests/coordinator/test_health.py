@@ -14,9 +14,9 @@ from slicefarm.coordinator.core.health.roll import RollCall
 from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.coordinator.core.upkeep.audits import Outcome
 from slicefarm.coordinator.upkeep.callbacks import keep_asking_for_archive, keep_calling_back
-from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.messages.stores import StoreReport
+from slicefarm.model.nodes import LedgerNode
 from slicefarm.model.records import INCIDENTS_KEY, ROSTER_KEY
 from tests.coordinator.stage import Stage, config, settings, worker_report
 

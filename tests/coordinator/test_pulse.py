@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from slicefarm.coordinator.core.writes import Write
 from slicefarm.coordinator.leadership import PULSE_KEY, DeposedError, Standby
 from slicefarm.coordinator.pulse import Pulse
-from slicefarm.model.config import Node
+from slicefarm.model.nodes import Node
 from tests.ledger.rig import running_rig
 
 pytestmark = pytest.mark.slow

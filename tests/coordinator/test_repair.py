@@ -6,8 +6,8 @@ from slicefarm.blobs.protocol import Listing
 from slicefarm.coordinator.core.upkeep.repair import plan_repairs
 from slicefarm.coordinator.core.upkeep.room import Purpose, Space
 from slicefarm.coordinator.core.upkeep.targets import Copy, Targets
-from slicefarm.model.config import StoreNode
 from slicefarm.model.membership import Membership
+from slicefarm.model.nodes import StoreNode
 from slicefarm.model.records import Record, blob_name
 
 MACHINES = {"a": "m1", "a2": "m1", "b": "m2", "c": "m3", "n1": "w1", "n2": "w2"}

@@ -10,8 +10,8 @@ import pytest
 from slicefarm.coordinator.core.health.roll import RollCall
 from slicefarm.coordinator.roll_call import RollCaller
 from slicefarm.coordinator.term import IsolatedError, Term
-from slicefarm.model.config import Node
 from slicefarm.model.errors import unavailable
+from slicefarm.model.nodes import Node
 from tests.coordinator.stage import Stage, config
 
 

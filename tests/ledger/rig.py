@@ -17,8 +17,9 @@ import psutil
 from slicefarm.ledger.client import open_ledger
 from slicefarm.ledger.protocol import Status
 from slicefarm.local.ports import Ports
-from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
+from slicefarm.model.nodes import LedgerNode, Node, StoreNode
 from slicefarm.model.records import LOSS_KEY
 from slicefarm.net.calls import call, node_session
 

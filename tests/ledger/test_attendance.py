@@ -12,8 +12,9 @@ from slicefarm.ledger.lineage import Lineage
 from slicefarm.ledger.marks import Mark
 from slicefarm.ledger.protocol import EXCUSED, Admitted, Applied, Request, Txn
 from slicefarm.ledger.vetting import Vetter
-from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
+from slicefarm.model.nodes import LedgerNode, Node, StoreNode
 from slicefarm.model.records import HEADERS_PREFIX, LEADER_KEY
 
 SEEDS = range(150)

@@ -18,8 +18,8 @@ from slicefarm.ledger.etcd.paging import Listing
 from slicefarm.ledger.etcd.peers import Peers
 from slicefarm.ledger.protocol import DiskReport, Seat, Status
 from slicefarm.ledger.spares import fit_members, slow_members
-from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.nodes import LedgerNode
 
 SEATS = [Seat(number, name, votes=True) for number, name in enumerate("abc", 1)]
 KEYS = [b"data/%03d/%02d" % (folder, number) for folder in range(100) for number in range(20)]

@@ -10,8 +10,9 @@ from slicefarm.ledger.etcd.rules import Found, Outvoted, Wait
 from slicefarm.ledger.lineage import VOUCHING, Lineage, Rank, contains
 from slicefarm.ledger.protocol import UNNAMED, DiskReport, Invitation, Request, Status, Txn
 from slicefarm.ledger.vetting import Vetter
-from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
+from slicefarm.model.nodes import LedgerNode, Node, StoreNode
 
 BLANK = DiskReport()
 

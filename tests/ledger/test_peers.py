@@ -10,8 +10,8 @@ import pytest
 from slicefarm.ledger.etcd import launcher, peers
 from slicefarm.ledger.lineage import Lineage, Rank
 from slicefarm.ledger.protocol import DiskReport, Status
-from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.nodes import LedgerNode
 
 
 async def test_a_paused_member_holds_up_only_two_rounds_and_is_heard_again_even_if_it_is_slow(monkeypatch):

@@ -13,8 +13,8 @@ from slicefarm.ledger.etcd.layout import Contents
 from slicefarm.ledger.etcd.process import Spawner
 from slicefarm.ledger.etcd.protobuf import fields
 from slicefarm.ledger.etcd.salvage import salvage
-from slicefarm.model.config import LedgerNode
 from slicefarm.model.credentials import Keys
+from slicefarm.model.nodes import LedgerNode
 from tests.ledger.test_replay import flush
 from tests.ledger.test_revisions import lone_etcd
 

@@ -20,8 +20,8 @@ from slicefarm.ledger.etcd.process import Spawner
 from slicefarm.ledger.etcd.protobuf import fields
 from slicefarm.ledger.etcd.revisions import _KEY, _VALUE, check_database
 from slicefarm.ledger.protocol import key_range
-from slicefarm.model.config import LedgerNode
 from slicefarm.model.credentials import Keys
+from slicefarm.model.nodes import LedgerNode
 
 
 @contextlib.asynccontextmanager

@@ -12,9 +12,9 @@ from slicefarm.client.access import Access
 from slicefarm.ledger.protocol import Seat, Status
 from slicefarm.local import readiness
 from slicefarm.model.api import ClusterStatus
-from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem
 from slicefarm.model.health import Alarm, Health, RoleHealth
+from slicefarm.model.nodes import LedgerNode
 from slicefarm.model.versions import KNOWN, Span
 from slicefarm.net.handshake import VERSION_HEADER, Handshake
 from tests.coordinator.stage import config

@@ -3,8 +3,8 @@ import random
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from slicefarm.model.config import StoreNode
 from slicefarm.model.membership import Membership
+from slicefarm.model.nodes import StoreNode
 from slicefarm.model.placement import Offer, place, room_for_pairs
 
 MEMBERS = Membership(StoreNode(name=name, machine=name[0], port=1, data_dir="d") for name in ["a2", "c2", *"abcde"])

@@ -4,7 +4,7 @@ import contextlib
 import functools
 
 from slicefarm.local.ports import Ports
-from slicefarm.model.config import Node
+from slicefarm.model.nodes import Node
 from slicefarm.net.accepting import accepting
 from slicefarm.net.front import Front
 

@@ -7,8 +7,8 @@ import ssl
 import pytest
 
 from slicefarm.local.ports import Ports
-from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
+from slicefarm.model.nodes import Node
 from slicefarm.net import accepting
 from slicefarm.net.calls import NODE_MARK
 from slicefarm.net.certificates import authority_pem

@@ -9,8 +9,8 @@ import pytest
 from aiohttp import web
 
 from slicefarm.local.ports import Ports
-from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
+from slicefarm.model.nodes import Node
 from slicefarm.net import accepting
 from slicefarm.net.bodies import Bodies
 from slicefarm.net.keys import server_keys

@@ -8,8 +8,8 @@ import pytest
 from aiohttp import web
 
 from slicefarm.local.ports import Ports
-from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
+from slicefarm.model.nodes import Node
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import ScanSettings
 from slicefarm.net import bodies

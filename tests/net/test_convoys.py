@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from slicefarm.model.config import Node
 from slicefarm.model.errors import Problem
+from slicefarm.model.nodes import Node
 from slicefarm.net.accepting import accepting
 from slicefarm.net.convoys import Sharing
 from slicefarm.net.front import Convoy, Front, Pieces, route

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from slicefarm.model.config import Node
+from slicefarm.model.nodes import Node
 from slicefarm.net.expiry import Expiry
 
 

@@ -12,9 +12,9 @@ from unittest.mock import Mock
 import pytest
 from aiohttp import web
 
-from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.nodes import Node
 from slicefarm.net.accepting import accepting
 from slicefarm.net.certificates import authority_pem
 from slicefarm.net.connections import _SWEEP_S, IDLE_S, TICK_S, Connection, Connections

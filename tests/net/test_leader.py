@@ -5,8 +5,8 @@ import msgspec
 import pytest
 from aiohttp import web
 
-from slicefarm.model.config import Node
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.nodes import Node
 from slicefarm.net.calls import node_session, open_session, pool_of
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.rpc import RPC_PATH, Audience, serve_rpc

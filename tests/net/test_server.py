@@ -2,9 +2,9 @@ import pytest
 from aiohttp import web
 
 from slicefarm.local.ports import Ports
-from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem
+from slicefarm.model.nodes import Node
 from slicefarm.net.calls import call, open_session
 from slicefarm.net.keys import server_keys
 from slicefarm.net.serving import serving

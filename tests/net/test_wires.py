@@ -9,8 +9,8 @@ import ssl
 
 import pytest
 
-from slicefarm.model.config import Node
 from slicefarm.model.credentials import Credentials
+from slicefarm.model.nodes import Node
 from slicefarm.net.certificates import authority_pem
 from slicefarm.net.connections import Connection, Connections
 from slicefarm.net.keys import server_keys

@@ -10,7 +10,7 @@ from slicefarm.archive.scans import check_and_mend
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.blobs.protocol import ArchiveCheck, ArchiveRequest
 from slicefarm.ledger.places import LedgerPlaces
-from slicefarm.model.config import LedgerNode
+from slicefarm.model.nodes import LedgerNode
 from slicefarm.net.calls import call, open_session
 from slicefarm.store.archiving.service import ArchiveService
 from slicefarm.store.keeping.disk import Disk

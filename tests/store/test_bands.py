@@ -16,8 +16,8 @@ from slicefarm.archive.folder import FolderArchive
 from slicefarm.blobs.bands import pack_frame, row_shape, unpack_bands
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import BandRequest
-from slicefarm.model.config import Node
 from slicefarm.model.messages.workers import Usage
+from slicefarm.model.nodes import Node
 from slicefarm.model.records import Record, blob_name
 from slicefarm.net.accepting import accepting
 from slicefarm.net.calls import open_session

@@ -21,10 +21,10 @@ import pytest
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.blobs.protocol import UNREADABLE, CopyRequest
 from slicefarm.ledger.client import Ledger
-from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.probes import Probe
 from slicefarm.model.messages.stores import StoreOrders
+from slicefarm.model.nodes import StoreNode
 from slicefarm.store import _native
 from slicefarm.store.keeping import housekeeping, lines
 from slicefarm.store.keeping.blob_source import NoCopyError

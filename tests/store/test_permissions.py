@@ -9,8 +9,9 @@ import pytest
 
 from slicefarm.blobs.protocol import UNREADABLE
 from slicefarm.local.inspection import obstacles
-from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
+from slicefarm.model.nodes import LedgerNode, Node, StoreNode
 from slicefarm.store.keeping.blob_source import NoCopyError
 from slicefarm.store.keeping.disk import Disk
 from tests.store.test_disk import BLOB, NAME

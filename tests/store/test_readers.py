@@ -19,8 +19,9 @@ from slicefarm.archive.folder import FolderArchive
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.blobs.pictures import reduced
 from slicefarm.blobs.protocol import Link, Priority
-from slicefarm.model.config import ClusterConfig, LedgerNode, Node, StoreNode
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.credentials import Credentials
+from slicefarm.model.nodes import LedgerNode, Node, StoreNode
 from slicefarm.net.accepting import accepting
 from slicefarm.net.front import Front, Streamed
 from slicefarm.net.threads import Threads

@@ -9,8 +9,8 @@ from slicefarm.archive.folder import FolderArchive
 from slicefarm.blobs.format import pack_blocks
 from slicefarm.blobs.protocol import ArchiveErasure, ArchiveRequest
 from slicefarm.ledger.places import LedgerPlaces
-from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem
+from slicefarm.model.nodes import LedgerNode
 from slicefarm.store.archiving.service import ArchiveService
 
 BLOB = "projections.0.ab"

@@ -17,7 +17,8 @@ import psutil
 import requests
 
 from slicefarm.ledger.client import open_ledger
-from slicefarm.model.config import Node, load_config
+from slicefarm.model.config import load_config
+from slicefarm.model.nodes import Node
 from slicefarm.net.event_loop import run_loop
 from slicefarm.store.measuring.heartbeat import _QUIET_S
 from tests.waiting import eventually

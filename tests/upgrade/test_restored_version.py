@@ -8,7 +8,8 @@ import msgspec
 from slicefarm.ledger.client import open_ledger
 from slicefarm.ledger.formats import stamp_folder
 from slicefarm.ledger.joining import VERSION_KEY, join
-from slicefarm.model.config import Node, load_config
+from slicefarm.model.config import load_config
+from slicefarm.model.nodes import Node
 from slicefarm.model.records import LOSS_KEY
 from slicefarm.model.versions import KNOWN
 from slicefarm.net.handshake import Handshake

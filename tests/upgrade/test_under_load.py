@@ -11,7 +11,8 @@ import pytest
 
 from checker.lab.next_release import ENGINE, NAME, write_next_release
 from slicefarm.ledger.client import open_ledger
-from slicefarm.model.config import Node, load_config
+from slicefarm.model.config import load_config
+from slicefarm.model.nodes import Node
 from slicefarm.model.records import FORMAT, FORMAT_KEY
 from slicefarm.model.versions import KNOWN
 from slicefarm.net.event_loop import run_loop

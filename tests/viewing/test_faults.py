@@ -22,9 +22,10 @@ from slicefarm.blobs.strips import npy_header
 from slicefarm.client.endpoints import Endpoints
 from slicefarm.client.retries import Retrier
 from slicefarm.coordinator.api import looking
-from slicefarm.model.config import Node, load_config
+from slicefarm.model.config import load_config
 from slicefarm.model.credentials import Credentials, LinkKey
 from slicefarm.model.looking import Box, Look, Shared
+from slicefarm.model.nodes import Node
 from slicefarm.net.accepting import accepting
 from slicefarm.net.front import Front
 from slicefarm.net.pool import Pool

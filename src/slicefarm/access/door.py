@@ -13,7 +13,8 @@ from slicefarm.access.register import Register
 from slicefarm.access.routes import NoteRevoked, token_routes
 from slicefarm.access.tokens import Holder, unseal_with_any
 from slicefarm.ledger.client import Ledger
-from slicefarm.model.config import ClusterConfig, Node
+from slicefarm.model.config import ClusterConfig
+from slicefarm.model.nodes import Node
 from slicefarm.net.handshake import Handshake
 from slicefarm.net.keys import keys_of
 from slicefarm.net.metrics import Meter

@@ -31,10 +31,11 @@ from slicefarm.blobs.protocol import (
     SummaryRequest,
     split_bands,
 )
-from slicefarm.model.config import ClusterConfig, Placement
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.labels import Tombstone
 from slicefarm.model.messages.probes import Probe, Probed
+from slicefarm.model.nodes import Placement
 from slicefarm.model.segments import outer_id
 from slicefarm.net.calls import handshake_of, pool_of
 from slicefarm.net.connections import Body, size_of

@@ -8,8 +8,9 @@ import typer
 from slicefarm.cli.connecting import Json, answer, connected
 from slicefarm.cli.nodes import ConfigFile
 from slicefarm.cli.reports import printable
-from slicefarm.model.config import Node, load_config, node_named
+from slicefarm.model.config import load_config, node_named
 from slicefarm.model.errors import unavailable
+from slicefarm.model.nodes import Node
 from slicefarm.net.event_loop import run_loop
 
 if TYPE_CHECKING:

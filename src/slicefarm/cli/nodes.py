@@ -20,8 +20,9 @@ import typer
 from slicefarm.cli.logs import log_as_node, log_as_text
 from slicefarm.local.limits import raise_open_file_limit
 from slicefarm.local.plan import LocalPlan, stores_for, workers_for
-from slicefarm.model.config import ClusterConfig, Placement, WorkerSettings, load_config, node_named
+from slicefarm.model.config import ClusterConfig, WorkerSettings, load_config, node_named
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.nodes import Placement
 from slicefarm.model.roles import Role
 from slicefarm.net.cpus import usable_cores
 from slicefarm.net.event_loop import keep_collecting_garbage, keep_trimming, map_large_buffers, run_loop

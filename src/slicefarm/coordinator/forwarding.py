@@ -15,9 +15,10 @@ from slicefarm.access.guard import CALLER, GUARD, Caller
 from slicefarm.coordinator.api.requests import wait_s
 from slicefarm.coordinator.leadership import Standby
 from slicefarm.ledger.protocol import ROLLED_BACK
-from slicefarm.model.config import ClusterConfig, Node, node_named
+from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.credentials import fingerprint
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.nodes import Node
 from slicefarm.net.front import Request
 from slicefarm.net.rpc import RpcConnection, serve_rpc
 from slicefarm.net.server import BODY, ROLE, bearer_token, decode, matches, problem_response

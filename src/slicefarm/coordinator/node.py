@@ -38,9 +38,10 @@ from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import claim_folder
 from slicefarm.ledger.joining import join, keep_recorded, keep_stamped
 from slicefarm.ledger.trials import Trials
-from slicefarm.model.config import ClusterConfig, Node, node_named
+from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.engines import version_at
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.nodes import Node
 from slicefarm.model.roles import GREETING, Role, require_call
 from slicefarm.model.versions import APPEALS
 from slicefarm.net.bodies import MAX_JSON_BYTES, Bodies

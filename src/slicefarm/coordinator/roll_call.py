@@ -19,8 +19,9 @@ from slicefarm.coordinator.core.health.roll import RollCall
 from slicefarm.ledger.protocol import Status
 from slicefarm.ledger.spares import fit_members, slow_members
 from slicefarm.model.changes import Changes
-from slicefarm.model.config import ClusterConfig, Node, node_named
+from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.errors import Problem
+from slicefarm.model.nodes import Node
 from slicefarm.net.calls import call
 from slicefarm.net.expiry import Expiry
 from slicefarm.net.server import message_response

@@ -11,8 +11,9 @@ import aiohttp
 from slicefarm.ledger.files import sync_directory, write_synced
 from slicefarm.ledger.formats import stamp_folder
 from slicefarm.ledger.protocol import EXCUSED, Request, Txn
-from slicefarm.model.config import ClusterConfig, LedgerNode
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.nodes import LedgerNode
 from slicefarm.model.paths import exists
 from slicefarm.net.calls import call, greet, handshake_of, node_session
 

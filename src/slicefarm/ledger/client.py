@@ -32,9 +32,10 @@ from slicefarm.ledger.protocol import (
 from slicefarm.ledger.remembering import remembering
 from slicefarm.ledger.vetting import machine_of
 from slicefarm.model.blocks import Entries
-from slicefarm.model.config import ClusterConfig, Node, Placement
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.moments import LedgerMoment
+from slicefarm.model.nodes import Node, Placement
 from slicefarm.model.records import LEADER_KEY
 from slicefarm.net.calls import node_session
 from slicefarm.net.complaints import Complaints

@@ -11,8 +11,9 @@ import msgspec
 
 from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.formats import read_stamp, stamp_folder
-from slicefarm.model.config import ClusterConfig, LedgerNode
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
+from slicefarm.model.nodes import LedgerNode
 from slicefarm.model.records import LOSS_KEY
 from slicefarm.model.versions import KNOWN
 from slicefarm.net.calls import greet, node_session

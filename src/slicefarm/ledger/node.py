@@ -23,8 +23,9 @@ from slicefarm.ledger.sqlite import SqliteLedger
 from slicefarm.ledger.trials import Trials
 from slicefarm.ledger.vetting import BackEnd, Vetter
 from slicefarm.model.changes import Changes
-from slicefarm.model.config import ClusterConfig, LedgerNode, node_named
+from slicefarm.model.config import ClusterConfig, node_named
 from slicefarm.model.errors import unavailable
+from slicefarm.model.nodes import LedgerNode
 from slicefarm.model.roles import Role
 from slicefarm.net.expiry import Expiry
 from slicefarm.net.handshake import Handshake

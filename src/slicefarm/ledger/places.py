@@ -15,9 +15,9 @@ import aiohttp
 import msgspec
 
 from slicefarm.ledger.client import Ledger
-from slicefarm.model.config import LedgerNode, Node, is_loopback
 from slicefarm.model.errors import Problem
 from slicefarm.model.membership import Membership
+from slicefarm.model.nodes import LedgerNode, Node, is_loopback
 from slicefarm.model.records import LOSS_KEY
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.rpc import RpcConnection

@@ -19,8 +19,9 @@ from typing import Any, NoReturn
 import msgspec
 from aiohttp import web
 
-from slicefarm.model.config import ClusterConfig, Node
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
+from slicefarm.model.nodes import Node
 from slicefarm.net.calls import node_session
 from slicefarm.net.following import keep_one_for_each
 from slicefarm.net.greeter import PADDING

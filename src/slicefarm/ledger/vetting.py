@@ -38,8 +38,9 @@ from slicefarm.ledger.protocol import (
     unproven_history,
 )
 from slicefarm.ledger.witnesses import Witnesses
-from slicefarm.model.config import ClusterConfig, Node
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.nodes import Node
 from slicefarm.net.complaints import Complaints
 
 _REMEMBERED_S = 8.0

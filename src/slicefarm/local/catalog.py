@@ -10,8 +10,9 @@ import msgspec
 
 from slicefarm.ledger.client import open_ledger
 from slicefarm.local.processes import Supervised
-from slicefarm.model.config import ClusterConfig, Node
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
+from slicefarm.model.nodes import Node
 from slicefarm.model.old_formats import (
     headers_in,
 )

@@ -14,8 +14,9 @@ import psutil
 from slicefarm.archive.opening import open_archive
 from slicefarm.blobs.protocol import SCAN_ID_PATTERN
 from slicefarm.ledger.formats import why_not_private
-from slicefarm.model.config import ClusterConfig, Node, is_loopback
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
+from slicefarm.model.nodes import Node, is_loopback
 from slicefarm.model.paths import is_dir
 from slicefarm.net.keys import keys_of
 from slicefarm.net.tls import authorities, showing, trusting

@@ -11,8 +11,9 @@ from slicefarm.local.archive import choose_archive
 from slicefarm.local.folder import has_an_original
 from slicefarm.local.plan import LocalPlan
 from slicefarm.local.ports import Ports
-from slicefarm.model.config import ClusterConfig, LedgerNode, Node, Placement, StoreNode, WorkerSettings
+from slicefarm.model.config import ClusterConfig, WorkerSettings
 from slicefarm.model.errors import invalid
+from slicefarm.model.nodes import LedgerNode, Node, Placement, StoreNode
 from slicefarm.net.cpus import usable_cores
 
 

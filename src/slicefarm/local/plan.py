@@ -4,8 +4,9 @@ import math
 from dataclasses import dataclass
 from pathlib import Path
 
-from slicefarm.model.config import GROUP_SHARE, Capacities, Placement, WorkerSettings
+from slicefarm.model.config import GROUP_SHARE, Capacities, WorkerSettings
 from slicefarm.model.errors import invalid
+from slicefarm.model.nodes import Placement
 
 MAX_NODES_IN_A_ROLE = 1024
 _STORES_A_WORKER = 2

@@ -17,10 +17,11 @@ from slicefarm.ledger.spares import fit_members, slow_members
 from slicefarm.local.processes import Supervised
 from slicefarm.model.api import ClusterStatus
 from slicefarm.model.changes import Changes, Members, Nodes
-from slicefarm.model.config import ClusterConfig, Node
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.health import Retirement
+from slicefarm.model.nodes import Node
 from slicefarm.net.handshake import VERSION_HEADER, Handshake, IncompatibleError
 from slicefarm.net.tls import trusting
 

@@ -23,7 +23,8 @@ import typer
 
 from slicefarm.local.lane import MAX_TURN_BYTES, Flow, Lane
 from slicefarm.local.limits import raise_open_file_limit
-from slicefarm.model.config import Node, load_config
+from slicefarm.model.config import load_config
+from slicefarm.model.nodes import Node
 
 
 def relay(config: Annotated[Path, typer.Option()], shared: bool = False) -> None:

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 
-from slicefarm.model.config import AnyNode, LedgerNode, Node, StoreNode
+from slicefarm.model.nodes import AnyNode, LedgerNode, Node, StoreNode
 from slicefarm.model.records import digest_of
 
 MEMBERS_KEY, PLACES_KEY = "members", "places"

@@ -6,25 +6,22 @@ needs an answer, since nodes join and leave while it runs. See `changes`.
 
 import contextlib
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from typing import TYPE_CHECKING
 
+from slicefarm.model.changes import Changes
 from slicefarm.model.errors import Problem
-
-if TYPE_CHECKING:
-    from slicefarm.model.changes import Changes
-    from slicefarm.model.config import LedgerNode, Node, Placement, StoreNode
+from slicefarm.model.nodes import LedgerNode, Node, Placement, StoreNode
 
 _MACHINES_FOR_THREE_COPIES = 6
 
 
-class Membership(Mapping[str, "StoreNode"]):
+class Membership(Mapping[str, StoreNode]):
     """The stores by name. One that has left can still be looked up, for the sake of work that began before."""
 
     def __init__(
         self,
-        stores: Iterable["StoreNode"],
-        coordinators: Iterable["Node"] = (),
-        ledgers: Iterable["LedgerNode"] = (),
+        stores: Iterable[StoreNode],
+        coordinators: Iterable[Node] = (),
+        ledgers: Iterable[LedgerNode] = (),
         ended_copies: int | None = None,
     ) -> None:
         self._stores = {store.name: store for store in stores}
@@ -36,7 +33,7 @@ class Membership(Mapping[str, "StoreNode"]):
         self._ended_copies = ended_copies
         self._watchers: list[Callable[[], object]] = []
 
-    def change(self, changes: "Changes | None", among: Collection["Node"] = ()) -> None:
+    def change(self, changes: Changes | None, among: Collection[Node] = ()) -> None:
         """None is no news. Changes that come from a disk were made `among` those nodes, if that is known."""
         if changes and among and self.is_elsewhere_than([*among, *changes.former.all]):
             changes = changes.without_joins()
@@ -56,13 +53,13 @@ class Membership(Mapping[str, "StoreNode"]):
         members.change(changes)
         return members
 
-    def is_elsewhere_than(self, nodes: Collection["Node"]) -> bool:
+    def is_elsewhere_than(self, nodes: Collection[Node]) -> bool:
         """Whether the file has most of them where they never were, as that of a trial on their disks would."""
         names, known = {node.name for node in nodes}, {(node.name, node.host, node.port) for node in nodes}
         stayed = [(it.name, it.host, it.port) in known for role in self._listed for it in role if it.name in names]
         return bool(nodes) and 2 * sum(stayed) < max(1, len(stayed))
 
-    def has_moved(self, entry: "StoreNode") -> bool:
+    def has_moved(self, entry: StoreNode) -> bool:
         """Whether that store has joined elsewhere since. Nobody asks for the copies of one that still runs there."""
         if entry.name not in self._stores or not (self.changes and self.changes.has_replaced(entry)):
             return False
@@ -74,7 +71,7 @@ class Membership(Mapping[str, "StoreNode"]):
             detail = f"Without {names} the tier has no two machines for two copies. Add a store first."
             raise Problem(409, "conflict", detail)
 
-    def news_for(self, digest: str) -> "Changes | None":
+    def news_for(self, digest: str) -> Changes | None:
         return None if digest == self.digest else self.changes
 
     @contextlib.contextmanager
@@ -86,10 +83,10 @@ class Membership(Mapping[str, "StoreNode"]):
             self._watchers.remove(on_change)
 
     @property
-    def nodes(self) -> list["Node"]:
+    def nodes(self) -> list[Node]:
         return [*self.ledgers, *self.coordinators, *self._stores.values()]
 
-    def __getitem__(self, name: str) -> "StoreNode":
+    def __getitem__(self, name: str) -> StoreNode:
         return self._ever[name]
 
     def __contains__(self, name: object) -> bool:
@@ -101,7 +98,7 @@ class Membership(Mapping[str, "StoreNode"]):
     def __len__(self) -> int:
         return len(self._stores)
 
-    def in_zone(self, zone: "Placement") -> list[str]:
+    def in_zone(self, zone: Placement) -> list[str]:
         return [name for name, store in self._stores.items() if store.zone == zone]
 
     def machine_of(self, name: str) -> str:
@@ -127,7 +124,7 @@ class Membership(Mapping[str, "StoreNode"]):
 
     def check_racks(self) -> None:
         """Raises a `ValueError` unless they can be relied on."""
-        on_machine, in_zone = dict[str, "StoreNode"](), dict[str, "StoreNode"]()
+        on_machine, in_zone = dict[str, StoreNode](), dict[str, StoreNode]()
         for name, store in self._stores.items():
             if bool((other := in_zone.setdefault(store.zone, store)).rack) != bool(store.rack):
                 raise ValueError(

@@ -4,17 +4,18 @@ A *frame* is one detector image, (row, column): a projection, a flat or a dark. 
 detector row, (y, x). A *slot* is the place of one frame or slice in its scan, such as `projections/17`.
 """
 
+import contextlib
 import functools
 import itertools
 import math
 from bisect import bisect_left
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence, Sized
 from typing import Any, Literal, get_args
 
 from msgspec import UNSET, UnsetType
 from msgspec.structs import force_setattr, replace
 
-from slicefarm.model.errors import invalid
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.geometry import Geometry
 from slicefarm.model.helix import Helix
 from slicefarm.model.lens import Lens
@@ -22,10 +23,10 @@ from slicefarm.model.metadata import ScanMetadata, checked
 from slicefarm.model.output import MAX_SIDE as MAX_SIDE
 from slicefarm.model.output import MAX_SIDE_IN_0_8, OutputGeometry
 from slicefarm.model.phase import decay_pixels, phase_margin
-from slicefarm.model.processing import Numbers, Processing, drop_repeats, merged, require_within
+from slicefarm.model.processing import CORRECTIONS, Numbers, Processing, drop_repeats, merged, require_within
 from slicefarm.model.selection import runs, turns, turns_across_pauses
 from slicefarm.model.series import MAX_PROJECTIONS as MAX_PROJECTIONS
-from slicefarm.model.series import SERIES_FIELDS, check_series, first_volume_of, volume_of
+from slicefarm.model.series import NOT_FOR_SERIES, SERIES_FIELDS, SERIES_NEEDS, counted_within
 from slicefarm.model.steps import Sizes, Step, most_margin, rows_for
 from slicefarm.model.wedges import arc_deg, missing_wedges
 from slicefarm.model.windowing import Windowing
@@ -126,7 +127,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         require_within("rows", self.rows, 1, MAX_SIDE)
         require_within("columns", self.columns, 2, MAX_SIDE)
         if any(getattr(self, name) is not UNSET for name in SERIES_FIELDS):
-            check_series(self, MAX_ANGLES)
+            _check_series(self)
             return
         require_within("The number of angles", len(self.angles_deg), 1, MAX_ANGLES)
         require_within("flats", self.flats, 0, MAX_REFERENCE_FRAMES)
@@ -205,7 +206,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     def volume(self, number: int) -> "ScanSettings":
         """The ordinary scan of that volume's projections, which has the same slices. It is its own volume 0."""
-        return volume_of(self, number) if self.is_series else self
+        return _volume_of(self, number) if self.is_series else self
 
     @property
     def first_volume(self) -> "ScanSettings":
@@ -213,7 +214,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     @functools.cached_property
     def _first_volume(self) -> "ScanSettings":
-        return first_volume_of(self)
+        return _first_volume_of(self)
 
     def _check_helix(self) -> None:
         """`check_geometry` has the rest, which a few of a sound scan's projections need not meet."""
@@ -480,6 +481,73 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     def position(self, kind: FrameKind, index: int) -> int:
         return index + {"darks": 0, "flats": self.darks, "projections": self.darks + self.flats}[kind]
+
+
+def _check_series(series: ScanSettings) -> None:
+    """While it is being made. It fills in the defaults too."""
+    if lacking := [name for name in SERIES_NEEDS if getattr(series, name) is UNSET]:
+        raise invalid(f"A series needs {', '.join(SERIES_NEEDS)}. This one lacks {', '.join(lacking)}.")
+    if series.angles_deg:
+        raise invalid("Give either angles_deg, for one volume, or angle_step_deg and the rest, for a series.")
+    if series.turn is not None or any(getattr(series, name) for name in NOT_FOR_SERIES):
+        raise invalid(f"A series takes none of turn, {', '.join(NOT_FOR_SERIES)}.")
+    if isinstance(series.shifts_px, Sized) and len(series.shifts_px):
+        raise invalid("A series takes no shifts_px, since its projections are not counted. Leave out that, or window.")
+    if series.helical_rows_per_turn:
+        raise invalid("A series takes no helical_rows_per_turn, which makes one volume. Leave out that, or window.")
+    require_within("angle_start_deg", series.angle_start_deg or 0, -1e5, 1e5)
+    require_within("The size of angle_step_deg", abs(series.angle_step_deg or 0), 1e-6, 360)
+    require_within("max_projections", series.max_projections or 0, 1, MAX_PROJECTIONS)
+    require_within("window", series.window or 0, 1, min(MAX_ANGLES, series.angles))
+    if series.stride is UNSET:
+        force_setattr(series, "stride", series.window)
+    require_within("stride", series.stride or 0, 1, MAX_PROJECTIONS)
+    require_within("first_projection", series.first_projection or 0, 0, series.angles - (series.window or 0))
+    require_within("volumes", 1 if series.volumes is UNSET else series.volumes, 1, MAX_PROJECTIONS)
+    require_within("earlier_projections", series.earlier_projections or 0, 0, MAX_PROJECTIONS)
+    force_setattr(series, "absent_projections", absent := tuple(sorted({*(series.absent_projections or ())})))
+    for index in (*absent[:1], *absent[-1:]):
+        require_within("Each of absent_projections", index, 0, series.angles - 1)
+    for name in ("first_projection", "earlier_projections", "absent_projections"):
+        force_setattr(series, name, getattr(series, name) or UNSET)
+    for name in ("center_guess", "remove_rings", "skip_darks", "skip_flats", *CORRECTIONS):  # That tidies the rest.
+        force_setattr(series, name, getattr(series.first_volume, name))
+
+
+def _first_volume_of(series: ScanSettings) -> ScanSettings:
+    """No volume is summed before the centre is known, so no guess shows in its bytes."""
+    guess = series.center_guess if series.center is None else UNSET
+    angles = _angles_from(_start_deg(series, 0), series)
+    return replace(series, angles_deg=angles, center_guess=guess, **dict.fromkeys(SERIES_FIELDS, UNSET))
+
+
+def _volume_of(series: ScanSettings, number: int) -> ScanSettings:
+    whole = _later_volume_of(series, number) if number else series.first_volume
+    if absent := counted_within(series.absent_projections or (), series.windowing.projections_of(number)):
+        notes = (*whole.notes, f"Counting from 0, these projections never came: {runs(absent)}.")
+        for changes in ({"notes": notes}, {}):  # There may be no room for a note.
+            with contextlib.suppress(Problem):  # With too few left, the engine warns of no beam.
+                return replace(whole, skip_projections=absent, blank_projections=absent, **changes)
+    return whole
+
+
+def _later_volume_of(series: ScanSettings, number: int) -> ScanSettings:
+    first, start_deg = series.first_volume, _start_deg(series, number)
+    if start_deg == first.angles_deg[0]:
+        return first
+    return replace(first, angles_deg=_angles_from(start_deg, series)).as_wide_as(first)
+
+
+def _start_deg(series: ScanSettings, volume: int) -> float:
+    """Whole turns are left out, so the angles keep their precision, and volumes can share the engine's tables."""
+    steps = (series.earlier_projections or 0) + series.windowing.projections_of(volume).start
+    turned_deg = steps * (series.angle_step_deg or 0)
+    return (series.angle_start_deg or 0) + math.fmod(round(math.fmod(turned_deg, 360), 7), 360)
+
+
+def _angles_from(start_deg: float, series: ScanSettings) -> tuple[float, ...]:
+    step_deg = series.angle_step_deg or 0
+    return tuple(start_deg + index * step_deg for index in range(series.window or 0))
 
 
 def stored_turn(angles_deg: Sequence[float], turn: int | None, angles_are_new: bool) -> dict[str, Any]:

@@ -16,7 +16,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from typing import NoReturn
 
-from slicefarm.model.config import Node
+from slicefarm.model.nodes import Node
 from slicefarm.net.calls import NODE_MARK
 from slicefarm.net.crowd import MOST_CLIENTS, STRANGERS, Caller, Crowd
 

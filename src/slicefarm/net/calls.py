@@ -7,9 +7,10 @@ import aiohttp
 import msgspec
 from yarl import URL
 
-from slicefarm.model.config import ClusterConfig, Node, Placement
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.credentials import Credentials, RoleKey
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.nodes import Node, Placement
 from slicefarm.model.roles import GREETING
 from slicefarm.net.connections import Body, Connection
 from slicefarm.net.handshake import VERSION_HEADER, Handshake, Offer, offer_in

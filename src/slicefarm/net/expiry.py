@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 from typing import TYPE_CHECKING, NoReturn
 
-from slicefarm.model.config import Node
+from slicefarm.model.nodes import Node
 from slicefarm.net.complaints import Complaints
 
 if TYPE_CHECKING:

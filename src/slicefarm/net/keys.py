@@ -5,9 +5,10 @@ from typing import Literal, get_args
 
 import msgspec
 
-from slicefarm.model.config import ClusterConfig, LedgerNode, Node
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.credentials import Credentials, Keys, fingerprint
 from slicefarm.model.errors import invalid
+from slicefarm.model.nodes import LedgerNode, Node
 from slicefarm.model.roles import Role
 
 

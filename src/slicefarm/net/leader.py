@@ -8,9 +8,10 @@ from typing import Any, TypeVar
 import aiohttp
 
 from slicefarm.model.changes import Changes
-from slicefarm.model.config import ClusterConfig, Placement
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import BUSY_HOLD_S, HEARTBEAT_S
+from slicefarm.model.nodes import Placement
 from slicefarm.model.roles import GREETING
 from slicefarm.net.greeter import GREETING_S, PADDING, Greeter
 from slicefarm.net.loops import Bell

@@ -13,8 +13,8 @@ from typing import Any
 
 from cryptography.hazmat.bindings.openssl.binding import Binding
 
-from slicefarm.model.config import Node
 from slicefarm.model.credentials import Keys
+from slicefarm.model.nodes import Node
 from slicefarm.net.tls import identity_files, memory_file, showing
 
 ffi, lib = Binding.ffi, Binding().lib

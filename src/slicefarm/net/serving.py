@@ -7,9 +7,9 @@ from collections.abc import AsyncIterator, Iterable
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from slicefarm.model.config import Node
 from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.nodes import Node
 from slicefarm.net.accepting import accepting_in_turn
 from slicefarm.net.answers import Answers
 from slicefarm.net.crowd import STRANGERS

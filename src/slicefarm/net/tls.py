@@ -7,9 +7,10 @@ import ssl
 from collections.abc import Iterator
 from pathlib import Path
 
-from slicefarm.model.config import ClusterConfig, Node
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import invalid
+from slicefarm.model.nodes import Node
 from slicefarm.net.memfd import memfd_create
 
 

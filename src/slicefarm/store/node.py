@@ -18,7 +18,8 @@ from slicefarm.ledger.client import Ledger, open_ledger
 from slicefarm.ledger.formats import STAMP_FILE, claim_folder
 from slicefarm.ledger.joining import join, keep_stamped
 from slicefarm.ledger.places import LedgerPlaces
-from slicefarm.model.config import ClusterConfig, StoreNode, node_named
+from slicefarm.model.config import ClusterConfig, node_named
+from slicefarm.model.nodes import StoreNode
 from slicefarm.net.accepting import accepting
 from slicefarm.net.calls import node_session
 from slicefarm.net.cpus import usable_cores

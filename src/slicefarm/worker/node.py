@@ -25,12 +25,13 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.heap import keep_freed_memory
 from slicefarm.blobs.protocol import Priority
 from slicefarm.blobs.slices import Packed
-from slicefarm.model.config import ClusterConfig, Placement, WorkerSettings
+from slicefarm.model.config import ClusterConfig, WorkerSettings
 from slicefarm.model.engines import VERSIONS
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.probes import LinkProbe
 from slicefarm.model.messages.work import Failure, Result, Searched, Task
 from slicefarm.model.messages.workers import WINDOW_S, Part, Usage, WorkerOrders, WorkerReport
+from slicefarm.model.nodes import Placement
 from slicefarm.model.records import Record
 from slicefarm.model.report import RowCheck
 from slicefarm.model.steps import FAILED, engine_with

@@ -6,8 +6,8 @@ from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.protocol import Priority
 from slicefarm.blobs.slices import Packed
-from slicefarm.model.config import Placement
 from slicefarm.model.messages.workers import Usage
+from slicefarm.model.nodes import Placement
 from slicefarm.model.records import Record
 from slicefarm.net.hedging import Hedger
 from slicefarm.net.pool import SILENCE_S

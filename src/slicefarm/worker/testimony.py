@@ -6,10 +6,11 @@ import contextlib
 import msgspec
 from msgspec.structs import replace
 
-from slicefarm.model.config import ClusterConfig, Placement
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.work import Failure, Task
 from slicefarm.model.messages.workers import WorkerOrders, WorkerReport
+from slicefarm.model.nodes import Placement
 from slicefarm.net.calls import node_session
 from slicefarm.net.leader import LeaderClient
 

@@ -10,9 +10,9 @@ from slicefarm import engine
 from slicefarm.coordinator.core.fleet import LEASE_S
 from slicefarm.coordinator.term import Term
 from slicefarm.ledger.joining import raise_version
-from slicefarm.model.config import Node
 from slicefarm.model.engines import version_at
 from slicefarm.model.errors import Problem, invalid, unavailable
+from slicefarm.model.nodes import Node
 from slicefarm.model.versions import NodeVersion, Versions
 from slicefarm.net.calls import greet, handshake_of
 from slicefarm.net.server import json_response

@@ -17,13 +17,14 @@ from slicefarm.coordinator.core.measuring.meters import Meters
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.api import LeaseStatus, StoreStatus, WorkerStatus
 from slicefarm.model.changes import Changes, digest_of_places
-from slicefarm.model.config import ClusterConfig, StoreNode
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.membership import Membership
 from slicefarm.model.messages import BUSY_HOLD_S, HEARTBEAT_S
 from slicefarm.model.messages.probes import LinkProbe
 from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.messages.work import Progress, Task
 from slicefarm.model.messages.workers import Windows, WorkerReport
+from slicefarm.model.nodes import StoreNode
 from slicefarm.model.placement import is_spread, rack_to_spare, room_for_pairs
 from slicefarm.model.records import Record
 from slicefarm.model.segments import outer_id

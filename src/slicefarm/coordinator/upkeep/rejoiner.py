@@ -10,10 +10,10 @@ import time
 
 from slicefarm.coordinator.term import Term
 from slicefarm.model.changes import Changes, Nodes
-from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem
 from slicefarm.model.labels import Rebuilt, Tombstone
 from slicefarm.model.messages import HEARTBEAT_S
+from slicefarm.model.nodes import StoreNode
 
 _STARTS_WITHIN_S = 10.0
 

@@ -36,8 +36,9 @@ from slicefarm.ledger.etcd.process import Child, Spawner, peer_url
 from slicefarm.ledger.etcd.salvage import salvage
 from slicefarm.ledger.lineage import VOUCHING, Copy, Lineage
 from slicefarm.ledger.protocol import EXCUSED, DiskReport, Reply, Request, Seat, Status, Txn, loss_record
-from slicefarm.model.config import ClusterConfig, LedgerNode
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.nodes import LedgerNode
 from slicefarm.net.calls import node_session
 from slicefarm.net.following import keep_up_with
 from slicefarm.net.keys import keys_of

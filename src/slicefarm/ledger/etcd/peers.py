@@ -16,8 +16,8 @@ from slicefarm.ledger.etcd.layout import Contents, Founding
 from slicefarm.ledger.etcd.membership import Membership
 from slicefarm.ledger.etcd.paging import Listing, Probe
 from slicefarm.ledger.protocol import Status
-from slicefarm.model.config import LedgerNode
 from slicefarm.model.errors import Problem
+from slicefarm.model.nodes import LedgerNode
 from slicefarm.net.calls import call
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.handshake import IncompatibleError

@@ -17,9 +17,9 @@ from pathlib import Path
 from slicefarm.ledger.etcd.disk import KEPT_SEGMENTS
 from slicefarm.ledger.etcd.gateway import Gateway, only
 from slicefarm.ledger.protocol import MAX_BYTES, MAX_KEYS, Version
-from slicefarm.model.config import LedgerNode
 from slicefarm.model.credentials import Keys
 from slicefarm.model.errors import Problem, invalid, unavailable
+from slicefarm.model.nodes import LedgerNode
 from slicefarm.model.paths import exists
 from slicefarm.net.cpus import usable_cores
 from slicefarm.net.tls import memory_file

@@ -6,8 +6,8 @@ import msgspec
 
 from slicefarm.model.changes import Changes, Nodes
 from slicefarm.model.clocks import Moment
-from slicefarm.model.config import StoreNode
 from slicefarm.model.messages.probes import Rates
+from slicefarm.model.nodes import StoreNode
 from slicefarm.model.records import Record
 
 DRAINS_VALID_S = 1.0

@@ -17,10 +17,10 @@ from msgspec.structs import replace
 from slicefarm.blobs.client import Stores
 from slicefarm.model.changes import Nodes, digest_of_places
 from slicefarm.model.clocks import Clocks, Moment
-from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.messages.stores import PendingFrames, SavedFrames, StoreOrders, StoreReport
+from slicefarm.model.nodes import StoreNode
 from slicefarm.model.records import Record, digest_of
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.cpus import machine_boot, own_cpus

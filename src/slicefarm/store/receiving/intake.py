@@ -10,8 +10,9 @@ from slicefarm.access.proofs import Proofs
 from slicefarm.access.register import Register
 from slicefarm.blobs.client import Stores
 from slicefarm.ledger.client import Ledger
-from slicefarm.model.config import ClusterConfig, StoreNode
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages.stores import StoreOrders
+from slicefarm.model.nodes import StoreNode
 from slicefarm.net.accepting import most_open_files
 from slicefarm.net.crowd import MOST_CLIENTS, Crowd
 from slicefarm.net.front import Front

@@ -18,9 +18,9 @@ from slicefarm.ledger.protocol import MAX_ADDING_KEYS
 from slicefarm.model.acquisitions import bound_name
 from slicefarm.model.blocks import Entries
 from slicefarm.model.changes import MEMBERS_KEY, Changes
-from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.membership import Membership
+from slicefarm.model.nodes import StoreNode
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import OPEN, SEALED_KEY, Record, ScanKeys
 from slicefarm.model.segments import Door, is_inner, outer_id, whole_key

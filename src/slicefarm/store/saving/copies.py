@@ -11,8 +11,8 @@ from typing import Any, TypeVar
 from slicefarm.blobs.batches import BlobBatch
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.format import Bytes
-from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.nodes import StoreNode
 from slicefarm.model.placement import failure_domains, partners_of
 from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.net.hedging import Hedger

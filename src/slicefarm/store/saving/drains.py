@@ -11,9 +11,9 @@ import msgspec
 
 from slicefarm.ledger.client import Outcome
 from slicefarm.model.changes import MEMBERS_KEY, PLACES_KEY, Changes, Nodes
-from slicefarm.model.config import Node
 from slicefarm.model.errors import Problem
 from slicefarm.model.messages.stores import DRAINS_VALID_S
+from slicefarm.model.nodes import Node
 from slicefarm.model.records import DRAINING_KEY, SEALED_KEY
 
 _LONGEST_READ_S = 2.0

@@ -12,8 +12,8 @@ from collections.abc import AsyncIterator
 from typing import NoReturn
 
 from slicefarm.blobs.client import Stores
-from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.model.nodes import StoreNode
 from slicefarm.net.hedging import ON_UPLOAD
 from slicefarm.net.loops import next_beat, run_together
 

@@ -16,8 +16,8 @@ from aiohttp import web
 from slicefarm.blobs.client import Stores
 from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.files import appending
-from slicefarm.model.config import StoreNode
 from slicefarm.model.errors import Problem, invalid, unavailable
+from slicefarm.model.nodes import StoreNode
 from slicefarm.model.segments import outer_id
 from slicefarm.model.sidecars import RECEIPT_BYTES, binding_receipt, receipt_of
 from slicefarm.model.versions import SECOND_RECEIPTS

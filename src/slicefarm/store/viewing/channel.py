@@ -13,7 +13,8 @@ import sys
 import time
 
 from slicefarm.blobs.heap import keep_freed_memory
-from slicefarm.model.config import ClusterConfig, StoreNode
+from slicefarm.model.config import ClusterConfig
+from slicefarm.model.nodes import StoreNode
 from slicefarm.net.memfd import memfd_create
 from slicefarm.net.pool import SILENCE_S, no_answer
 from slicefarm.store.viewing.process import be_parent

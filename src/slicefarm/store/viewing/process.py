@@ -26,9 +26,10 @@ from aiohttp.typedefs import Handler
 from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.protocol import Link
 from slicefarm.model.changes import Changes
-from slicefarm.model.config import ClusterConfig, StoreNode
+from slicefarm.model.config import ClusterConfig
 from slicefarm.model.credentials import LinkKey
 from slicefarm.model.looking import Box, Held, Locate, Located, Look
+from slicefarm.model.nodes import StoreNode
 from slicefarm.net.calls import node_session, pool_of
 from slicefarm.net.event_loop import keep_collecting_garbage, run_loop
 from slicefarm.net.front import Front, Pieces

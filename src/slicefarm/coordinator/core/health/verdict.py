@@ -11,10 +11,10 @@ from slicefarm.coordinator.core.fleet import LEASE_S, STORE_LOST_S, Fleet
 from slicefarm.coordinator.core.health.alarms import alarms_for
 from slicefarm.coordinator.core.health.logbook import Kind
 from slicefarm.coordinator.core.health.roll import role_health
-from slicefarm.model.config import Node, StoreNode
 from slicefarm.model.health import Alarm, Health, RoleHealth
 from slicefarm.model.messages.stores import StoreReport
 from slicefarm.model.messages.workers import WorkerReport
+from slicefarm.model.nodes import Node, StoreNode
 
 _NEARLY_FULL = 0.1
 """Of a store's space is free."""

@@ -12,8 +12,9 @@ from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.upkeep.audits import Audits
 from slicefarm.coordinator.core.writes import Write
 from slicefarm.model.changes import MEMBERS_KEY, PLACES_KEY, Members, Nodes, place_of
-from slicefarm.model.config import ClusterConfig, Node, mistakes_in
+from slicefarm.model.config import ClusterConfig, mistakes_in
 from slicefarm.model.errors import Problem, invalid, unavailable
+from slicefarm.model.nodes import Node
 
 
 def take_over_members(catalog: Catalog, fleet: Fleet) -> None:

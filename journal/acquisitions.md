@@ -71,7 +71,21 @@ A file once carried on under a follower's own name. If it differed later on and 
 The new name begins with a digest of the old one. So `rebuild` and the stores can tell a successor from a rival with no record of the handover. A scan is handed over once, and only to a finished file.
 Followers must still share a name, so theirs now has their files' inode. One that is refused waits until its files are finished, and goes on as `submit` does.
 
-A store that still knows the old name writes that sender's frames in flight with no offer, before the ledger refuses them. If the ledger is lost before the next audit drops them, `rebuild` records them, and a file that differs there is refused.
+### The earlier sender's frames in flight
+
+A store that still knows the old name writes that sender's frames with no offer, before the ledger refuses them. Audits keep a frame whose slot has no record.
+So after a lost ledger, `rebuild` recorded them. It did not even know of the handover until the successor had sent a frame.
+
+| Option | Verdict |
+|---|---|
+| The leader tells all stores before it answers | A paused store writes such a frame later all the same, and a silent one would block the handover |
+| A store lists a frame once it is refused | The ledger may be lost before that |
+| After a handover, only frames with receipts count | Stores keep only the latest receipts, so a scan that stalls for long would lose saved frames |
+| The leader lists every record at the handover | It would have to load all segments of a series |
+| The leader lists the runs of saved slots, and all the successor's frames have offers | Chosen. Other scans pay nothing. In any other slot, a frame needs the successor's offer, a receipt or a list of winners |
+
+The runs are written before the name is swapped, and an empty offer of the successor before the answer.
+The eight simulated cases in `tests/system/test_acquisitions.py` failed without this.
 
 ## Reading the file once more
 

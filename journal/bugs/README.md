@@ -201,6 +201,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [reader-cut-from-one-store](clients/reader-cut-from-one-store.md): A reader who could not reach one store got no volume
 - [reader-takes-the-link](clients/reader-takes-the-link.md): A later scan's reader took the link
 - [readers-hold-up-a-lone-connection](clients/readers-hold-up-a-lone-connection.md): Readers held up a sender with one connection
+- [rebuild-after-a-handover](clients/rebuild-after-a-handover.md): A rebuild after a handover recorded the earlier sender's frames
 - [rows-export-turns-dark-frames-blank](clients/rows-export-turns-dark-frames-blank.md): The exported frames of some rows gave other slices
 - [secrets-within-reach](clients/secrets-within-reach.md): Four smaller gaps in access
 - [sketches-held-up-the-cuts](clients/sketches-held-up-the-cuts.md): A running scan without a centre got no cuts

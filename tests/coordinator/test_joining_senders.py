@@ -57,7 +57,8 @@ async def test_a_frame_that_is_recorded_after_the_leaders_count_stops_a_handover
 
     async def hand_over(saved_frames):
         request = make_mocked_request("POST", "/", match_info={"group": "g", "name": "a"})
-        with patch.object(handover, "read_json", return_value=Handover("first", "second", saved_frames)):
+        asked = Handover("first", "second", saved_frames)
+        with patch.object(handover, "read_json", return_value=asked), patch.object(term.manifests, "write_sidecar"):
             await handover.hand_over(term, request)
 
     scan = (stage := Stage()).accept("g/a", settings(2, 16, 30))

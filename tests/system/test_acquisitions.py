@@ -1,9 +1,20 @@
 """A scan stays bound to its acquisition while no coordinator leads, and when the ledger is lost."""
 
+import asyncio
+
+import msgspec
+import numpy as np
 import pytest
 
-from slicefarm.model.acquisitions import prefix_of
+from checker.history import History
+from checker.lab.layout import Layout
+from checker.sim.rebuilding import back_up, lose_the_ledger
+from checker.sim.rig import Rig
+from slicefarm.model.acquisitions import prefix_of, successor
+from slicefarm.model.errors import Problem
+from slicefarm.model.scan import ScanSettings
 from tests.detector.test_two_senders import ingest_of, offer
+from tests.simulated import simulated
 from tests.system import test_series as many
 from tests.system.commands import succeeds
 from tests.system.farm import ACQUISITION, problem_code, scan_path
@@ -90,3 +101,42 @@ def test_a_series_and_an_ended_scan_come_back_with_their_acquisition(tmp_path):
         farm.ingest = ingest_of(farm, series)
         assert problem_code(many.put(farm, series, range(6, 30)), 409) == "conflict"
         assert farm.status(series)["acquisition"] == farm.status(ended)["acquisition"] == ACQUISITION
+
+
+@pytest.mark.parametrize("is_series", [False, True])
+@pytest.mark.parametrize("heir_sends", [0, 8])
+@pytest.mark.parametrize("is_restored", [False, True])
+@simulated()
+async def test_a_rebuild_records_no_frame_that_the_earlier_sender_sent_after_a_handover(
+    is_restored, heir_sends, is_series
+):
+    """The stores have no receipts left, as after a million later frames."""
+    turning = {"angle_start_deg": 0, "angle_step_deg": 15, "max_projections": 24, "window": 12}
+    angles = turning if is_series else {"angles_deg": [7.5 * number for number in range(24)]}
+    settings = msgspec.convert({"rows": 2, "columns": 16, "center": 7.5, "flats": 1, "darks": 0} | angles, ScanSettings)
+    own, others = np.random.default_rng(0).integers(1000, 2000, (2, 24, 2, 16), np.uint16)
+
+    async def send(client, frames, indexes):
+        await asyncio.gather(*(client.put_frame("g/a", "projections", index, frames[index]) for index in indexes))
+
+    async with (rig := Rig(Layout(workers=1))).running(History()), rig.client() as first, rig.client() as heir:
+        await first.open("g/a", settings, "first")
+        await first.put_frame("g/a", "flats", 0, own[0] + 1000)
+        backup = await back_up(rig, 1)
+        await send(first, own, range(12))
+        await heir.open("g/a", settings)
+        await heir.hand_over("g/a", "first", "heir", 13)
+        for index in range(18, 24):
+            with pytest.raises(Problem, match="another"):
+                await send(first, others, [index])
+        for index in range(12, 12 + heir_sends):
+            await send(heir, own, [index])
+        lose_the_ledger(rig, backup if is_restored else None, has_power=True)
+        for disk in rig.disks.values():
+            (disk.root / "receipts").unlink(missing_ok=True)
+        rig.start()
+        assert not (await heir.rebuild()).left
+        status = await heir.status("g/a")
+        assert (status.saved_frames, status.acquisition) == (13 + heir_sends, successor("first", "heir"))
+        await send(heir, own, range(12 + heir_sends, 24))
+        assert (await heir.wait("g/a")).state == "complete"

@@ -18,7 +18,7 @@ import xxhash
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.records import Header, Record
 from slicefarm.model.report import RowCheck
-from slicefarm.model.scan import ScanSettings
+from slicefarm.model.scan import FrameKind, ScanSettings
 
 SidecarKind = Literal["declaration", "angles", "winners", "offers", "listed", "archiving"]
 SIDECAR_KINDS: tuple[SidecarKind, ...] = get_args(SidecarKind)
@@ -71,6 +71,8 @@ class Offer(msgspec.Struct, frozen=True):
 
     acquisition: str
     frames: dict[str, Record]
+    saved: dict[FrameKind, list[tuple[int, int]]] = {}
+    """Only from a leader that is about to hand the scan over: where the runs of its saved frames start and stop."""
 
 
 class ListedVolume(msgspec.Struct, frozen=True):

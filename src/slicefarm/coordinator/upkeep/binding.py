@@ -2,9 +2,14 @@
 
 A store writes a frame before the ledger can refuse it. So until a store knows that an acquisition is the scan's, it
 lists each such frame in an `Offer`. A receipt or the declaration then tells whose offer was taken.
+
+After a handover, a store that has not heard of it still writes the earlier sender's frames with no offer. So all the
+successor's frames have one, and the leader lists what was saved before.
 """
 
+from collections import defaultdict
 from collections.abc import Collection, Mapping
+from typing import NamedTuple
 
 from slicefarm.blobs.protocol import Listing
 from slicefarm.blobs.sidecars import read_sidecar
@@ -13,20 +18,33 @@ from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.repair import sound_copies
 from slicefarm.coordinator.term import Term
-from slicefarm.model.acquisitions import bound_name, later, latest
+from slicefarm.model.acquisitions import bound_name, is_successor, later, latest
 from slicefarm.model.errors import unavailable
 from slicefarm.model.records import ScanKeys, blob_name
 from slicefarm.model.segments import Door, frame_home
 from slicefarm.model.sidecars import Declaration, Offer, binding_receipt, receipt_of
 
 
+class Binding(NamedTuple):
+    strays: Collection[str] = ()
+    """The blobs that must get no record, since they are another acquisition's."""
+    inherited: Mapping[str, list[range]] | None = None
+    """If the scan was handed over: by kind, the frames that it had by then."""
+    of_successor: Collection[bytes] = ()
+    """The receipts that the frames of its offers would have."""
+
+    def may_be_shut_out(self, slot: str, receipt: bytes) -> bool:
+        """Whether this frame may be the earlier sender's, from after the handover."""
+        if self.inherited is None or receipt in self.of_successor:
+            return False
+        kind, _, index = slot.partition("/")
+        return not any(int(index) in run for run in self.inherited.get(kind, ()))
+
+
 async def bind_again(
     term: Term, scan: Stored, declaration: Declaration | None, folders: Mapping[str, Mapping[str, Listing]]
-) -> set[str] | None:
-    """Returns the blobs that must get no record, since they are another acquisition's.
-
-    None if two have had frames acknowledged, one before a restore and one after. Their frames cannot be told apart.
-    """
+) -> Binding | None:
+    """None if two have had frames acknowledged, one before a restore and one after. Those cannot be told apart."""
     offers = [
         await read_sidecar(term.stores, folder, blob, holders, Offer)
         for folder, listings in folders.items()
@@ -50,7 +68,13 @@ async def bind_again(
     term.farm.frames.bound(scan, name)
     own = _receipts_of(scan, [offer for offer in offers if later(offer.acquisition, name) == name])
     # Two acquisitions may have the same flats and darks.
-    return {blob for it, blob in _receipts_of(scan, offers).items() if it not in own and it not in receipts}
+    strays = {blob for it, blob in _receipts_of(scan, offers).items() if it not in own and it not in receipts}
+    if not (name and is_successor(name)):
+        return Binding(strays)
+    inherited = defaultdict[str, list[range]](list)
+    for kind, runs in (each for offer in offers for each in offer.saved.items()):
+        inherited[kind] += [range(*run) for run in runs]
+    return Binding(strays, inherited, _receipts_of(scan, [offer for offer in offers if offer.acquisition == name]))
 
 
 async def _find_receipts(term: Term, scan: Stored, offers: Collection[Offer]) -> set[bytes]:

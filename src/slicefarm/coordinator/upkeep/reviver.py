@@ -17,10 +17,10 @@ from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.repair import sound_copies
-from slicefarm.coordinator.core.upkeep.reviving import frames_among, receipts_to_seek, versions_among
+from slicefarm.coordinator.core.upkeep.reviving import frames_among, receipts_to_seek, suspects_among, versions_among
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.adopter import Adopter, Found
-from slicefarm.coordinator.upkeep.binding import bind_again
+from slicefarm.coordinator.upkeep.binding import Binding, bind_again
 from slicefarm.coordinator.upkeep.declarer import end_as_declared, read_declaration
 from slicefarm.coordinator.upkeep.publications import publish_again, with_slices
 from slicefarm.model.errors import unavailable
@@ -40,8 +40,7 @@ class Reviver:
         self._term, self._farm, self._progress, self._found = term, term.farm, progress, found
         self._adopter, self._broadcast = Adopter(term, progress, found), Broadcast(term.farm.fleet)
         self._readers = asyncio.Semaphore(_READS_AT_ONCE)
-        self._strays: dict[str, set[str]] = {}
-        """By scan, the blobs of acquisitions that it has refused."""
+        self._bindings: dict[str, Binding] = {}
 
     async def revive(self, scan_id: str, folders: Collection[str]) -> None:
         """`folders` are its own and its segments'. It does nothing if neither the ledger nor a sidecar names it."""
@@ -59,10 +58,10 @@ class Reviver:
             self._farm.upkeep.found_mixed(scan)
         if scan.header.binds:
             listings = {folder: await self._list(folder) for folder in folders}
-            if (strays := await bind_again(self._term, scan, declaration, listings)) is None:
+            if (binding := await bind_again(self._term, scan, declaration, listings)) is None:
                 left[scan_id] = f"{name!r} has had another acquisition since the restore, so it gets no earlier frames."
                 return
-            self._strays[scan_id] = strays
+            self._bindings[scan_id] = binding
         if isinstance(scan, Series):
             await self._catch_up(scan, declaration, [*filter(is_inner, folders)])
         for folder in () if scan.origin else sorted(folders):
@@ -142,8 +141,8 @@ class Reviver:
         return set(home.unsaved)
 
     async def _frames_in(self, scan: Stored, folder: str) -> tuple[dict[str, Record], set[str]]:
-        listings = await self._list(folder)
-        for listing, blob in itertools.product(listings.values(), self._strays.get(scan.id, ())):
+        listings, binding = await self._list(folder), self._bindings.get(scan.id, Binding())
+        for listing, blob in itertools.product(listings.values(), binding.strays):
             listing.sound.discard(blob)
 
         async def read(blob: str, holders: list[str]) -> dict[str, Record]:
@@ -159,9 +158,14 @@ class Reviver:
         damaged = set[str]().union(*(listing.damaged for listing in listings.values()))
         holders, stores, receipts = sound_copies(listings), self._term.stores, set[bytes]()
         versions = await asyncio.to_thread(versions_among, holders, damaged, angles, winners)
-        if sought := receipts_to_seek(folder, versions):
+        suspects = await asyncio.to_thread(suspects_among, folder, versions, winners, binding.may_be_shut_out)
+        if sought := receipts_to_seek(folder, versions).union(suspects):
             found, _ = await self._broadcast.ask("find receipts", lambda store: stores.find_receipts(store, sought))
             receipts.update(*found.values())
+        for slot, version in (suspects[receipt] for receipt in suspects.keys() - receipts):
+            versions[slot].remove(version)
+            if not versions[slot]:
+                del versions[slot]
         return await asyncio.to_thread(frames_among, folder, holders, damaged, versions, receipts)
 
     async def _list(self, folder: str) -> dict[str, Listing]:

@@ -45,7 +45,7 @@ class Commit(msgspec.Struct, frozen=True):
     """The holders of each sidecar that was written apart."""
     acquisition: str | None = None
     is_offer: bool = False
-    """Its store did not know that the scan is bound to that one."""
+    """Its store did not know that the scan is bound to that one, or that is a successor."""
 
     @property
     def may_wait_s(self) -> float:

@@ -56,7 +56,7 @@ class Receipts:
         """Raises a 503 unless the receipts and the mark are saved. A resend has only those left to do."""
         saved = await self._commit(commit)
         each = [receipt_of(commit.scan_id, slot, it.digest, it.angle_deg) for slot, it in saved.records.items()]
-        if commit.is_offer and saved.acquisition:  # Whoever has won, this store lists no more of its frames.
+        if commit.is_offer and saved.acquisition:  # Whoever has won, this store may list no more of its frames.
             each.append(binding_receipt(outer_id(commit.scan_id), saved.acquisition))
         if each:
             peer = min({*next(iter(commit.records.values())).holders} - {self._name})

@@ -16,6 +16,7 @@ from slicefarm.blobs.batches import MOST_BLOBS, SMALL_BYTES, BlobBatch
 from slicefarm.blobs.format import Bytes
 from slicefarm.blobs.sending import Frame
 from slicefarm.blobs.sidecars import pack_declaration, pack_records, pack_sidecar
+from slicefarm.model.acquisitions import is_successor
 from slicefarm.model.errors import Problem
 from slicefarm.model.records import Record, blob_name
 from slicefarm.model.segments import outer_id
@@ -172,7 +173,8 @@ class Saver:
         frames, batch.frames = batch.frames, []
         blobs = {blob_name(frame.slot, frame.digest): frame.blob for frame in frames}
         entries, sidecars = self._writer.entries(), self._declare_once(outer_id(scan_id))
-        if is_offer := batch.acquisition not in (None, self.bound.get(outer_id(scan_id))):
+        is_unsure = batch.acquisition not in (None, self.bound.get(outer_id(scan_id)))
+        if is_offer := is_unsure or is_successor(batch.acquisition or ""):
             blobs = {**await self._offer(scan_id, batch.acquisition or "", frames), **blobs}
         measured = (frame for frame in reversed(frames) if frame.angle_deg is not None)
         if angles := {frame.slot: Record(frame.digest, (), angle_deg=frame.angle_deg) for frame in measured}:

@@ -1,7 +1,7 @@
 """Which frames in a scan's folders a ledger may record, if it has lost their records."""
 
 from collections import defaultdict
-from collections.abc import Collection, Container, Iterable, Mapping
+from collections.abc import Callable, Collection, Container, Iterable, Mapping
 
 from slicefarm.model.records import Record, blob_name, blob_slot
 from slicefarm.model.scan import FRAME_KINDS
@@ -31,6 +31,15 @@ def versions_among(
 
 def receipts_to_seek(folder: str, versions: Mapping[str, set[Version]]) -> set[bytes]:
     return {receipt_of(folder, slot, *it) for slot, some in versions.items() if len(some) > 1 for it in some}
+
+
+def suspects_among(
+    folder: str, versions: Mapping[str, set[Version]], winners: _Told, is_suspect: Callable[[str, bytes], bool]
+) -> dict[bytes, tuple[str, Version]]:
+    """By their receipts, the versions that may get no record without one, even if they have no rival."""
+    won = _by_slot(winners)
+    each = {receipt_of(folder, slot, *it): (slot, it) for slot, some in versions.items() for it in some - won[slot]}
+    return {receipt: (slot, it) for receipt, (slot, it) in each.items() if is_suspect(slot, receipt)}
 
 
 def frames_among(

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from slicefarm.local import layout
 from slicefarm.local.cluster import local_cluster
+from slicefarm.local.ports import Ports
 from tests import s3, tidying
 from tests.plans import steady_plan
 
@@ -39,6 +40,18 @@ def cluster_file(tmp_path_factory):
     """The cluster.json of a cluster that many tests use. Give scans names of their own, and harm no node."""
     with local_cluster(tmp_path_factory.mktemp("cluster"), steady_plan(workers=2, worker_cores=2)) as file:
         yield file
+
+
+@pytest.fixture
+def unused_tcp_port_factory():
+    """pytest-asyncio's lets go of a port, which another process may then get first."""
+    with Ports() as ports:
+        yield ports.claim_any
+
+
+@pytest.fixture
+def unused_tcp_port(unused_tcp_port_factory):
+    return unused_tcp_port_factory()
 
 
 @pytest.fixture(autouse=True)

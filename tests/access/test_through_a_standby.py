@@ -19,6 +19,7 @@ from tests.access.test_groups import member
 from tests.plans import steady_plan
 from tests.system.farm import Farm, problem_code, scan_path
 from tests.system.scans import random_scan
+from tests.waiting import eventually
 
 
 @pytest.fixture(scope="module")
@@ -34,12 +35,14 @@ def opened(url):
 
 def as_typed(url, method, target, token):
     """Other clients would cut the target at a `#`."""
+
+    def answer():
+        connection.request(method, target, headers={"Authorization": f"Bearer {token}"})
+        status, body = (reply := connection.getresponse()).status, reply.read()
+        return status != 503 and (status, body)
+
     with opened(url) as connection:
-        for _ in range(50):
-            connection.request(method, target, headers={"Authorization": f"Bearer {token}"})
-            if (status := (reply := connection.getresponse()).status, body := reply.read())[0] != 503:
-                break
-    return status, body
+        return eventually(answer)  # A standby takes over from a leader that is held up for a second.
 
 
 @pytest.mark.parametrize("odd", ["#2", "%232", "%3F2", ";2", "%2F..", "+%202", "%FF"])

@@ -15,6 +15,7 @@ from slicefarm.blobs.parts import Assembly, is_part
 from slicefarm.blobs.pictures import reduced
 from slicefarm.client.early import EarlyParts
 from slicefarm.export import export_slices
+from tests.simulated import simulated
 from tests.system.farm import scan_path
 from tests.system.scans import random_scan
 from tests.system.test_sectors import CLOSING, ORDINARY, scan_of
@@ -44,10 +45,13 @@ def in_order(scan):
 
 
 def mostly_sent(farm, **recipe):
-    """It returns once the stores have enough of each row to make its last part smaller than its pixels."""
+    """It returns once the stores have enough of each row to make its last part smaller than its pixels.
+
+    Of the 20 sectors, five are too few, and six only just enough.
+    """
     farm.open(scan := scan_of(**ORDINARY | recipe, flats_last=True))
     farm.send(scan, in_order(scan)[:FIRST_FRAMES])
-    eventually(lambda: min(saved_sectors(farm, scan)) >= 5)
+    eventually(lambda: min(saved_sectors(farm, scan)) >= 7)
     return scan
 
 
@@ -62,6 +66,7 @@ def are_sectors(blobs):
     return [blob.startswith(SECTORS_MAGIC) for blob in blobs]
 
 
+@simulated()
 def test_each_byte_crosses_once_and_a_reader_who_follows_needs_only_the_last_parts(start, monkeypatch):
     early, add, came, completed = set(), Assembly.add, [], Assembly.completed
     monkeypatch.setattr(Assembly, "add", lambda *given: early.add(given[1].split(".")[1]) or add(*given))
@@ -77,6 +82,7 @@ def test_each_byte_crosses_once_and_a_reader_who_follows_needs_only_the_last_par
     assert sum(farm.final("returned_bytes").values()) < 1.2 * sum(map(len, blobs))
 
 
+@simulated()
 def test_every_route_gives_the_slices_and_none_gives_an_early_part(start, tmp_path, monkeypatch):
     early, add, came, completed = set(), Assembly.add, [], Assembly.completed
     monkeypatch.setattr(Assembly, "add", lambda *given: early.add(given[1].split(".")[1]) or add(*given))
@@ -113,19 +119,23 @@ def test_a_reader_who_waits_for_one_slice_fetches_its_early_parts_and_no_others(
 
 
 @pytest.mark.parametrize("fault", ["paused", "killed", "restarted", "all restarted"])
+@simulated()
 def test_a_store_that_fails_costs_no_slice_its_parts_or_a_copy(start, fault):
     scan = mostly_sent(farm := start())
-    for store in [f"store-{n}" for n in range(3 if fault == "all restarted" else 1)]:
+    link, urls = parts(farm, scan)[0]["url"], {store.name: store.url for store in farm.simulated.config.stores}
+    stores = sorted(urls, key=lambda store: not link.startswith(urls[store]))  # The first has parts.
+    for store in stores[: 3 if fault == "all restarted" else 1]:
         farm.signal(store, signal.SIGSTOP) if fault == "paused" else farm.kill(store)
         if "restarted" in fault:
             farm.restart(store)
     if fault == "paused":
-        del farm.ingest[0]
+        farm.ingest = [url for url in farm.ingest if not url.startswith(urls[stores[0]])]
     assert all(are_sectors(finish(farm, scan)))
-    farm.kill("store-1")
+    farm.kill(stores[1])
     farm.check(scan)
 
 
+@simulated()
 def test_a_successor_sends_only_what_was_not_saved(start):
     scan = mostly_sent(farm := start())
     farm.kill(lost := max(farm.workers().values(), key=lambda worker: worker["leased_rows"])["name"])
@@ -143,6 +153,7 @@ def test_a_reader_who_follows_gets_the_rows_of_a_lost_worker(start):
         assert volume.result().tobytes() == scan.reference.tobytes()
 
 
+@simulated()
 def test_a_new_leader_hears_of_the_saved_parts(start):
     scan = mostly_sent(farm := start())
     saved = {part["digest"] for part in parts(farm, scan)}

@@ -12,6 +12,7 @@ import pytest
 from experiments.checks.scans import Made
 from slicefarm import Client, Problem
 from slicefarm.blobs.pictures import reduced
+from tests.simulated import simulated
 from tests.system.commands import slicefarm
 from tests.system.farm import problem_code, scan_path
 from tests.system.test_report import Held
@@ -171,6 +172,7 @@ def test_readers_who_never_stop_and_a_dying_node_change_no_slice(start_farm, sca
 
 
 @pytest.mark.parametrize("rounding", [{"tolerance": 1e-4}, {}], ids=str)
+@simulated()
 def test_a_sum_that_has_only_just_begun_is_helped_out_with_a_sketch(start_farm, scan, rounding):
     farm = start_farm(workers=1, gups=0.001)
     scan.settings |= {"fps": 10, "deadline_s": 3600} | rounding

@@ -3,15 +3,17 @@
 import contextlib
 import signal
 
-import psutil
 import requests
 
+from checker.sim.network import network
+from tests.simulated import simulated
 from tests.system.commands import slicefarm, succeeds
 from tests.system.farm import problem_code, scan_path
 from tests.system.scans import random_scan
 from tests.waiting import eventually
 
 
+@simulated()
 def test_a_standby_answers_as_the_leader_does_over_one_connection_that_outlives_impatient_clients(start_farm):
     farm, done, live = start_farm(coordinators=2), random_scan("a/dö ne%"), random_scan("b/live", fps=0.01)
     index = int(farm.cluster()["leader"][-1])
@@ -21,8 +23,8 @@ def test_a_standby_answers_as_the_leader_does_over_one_connection_that_outlives_
     farm.open(live)
 
     def to_the_leader():
-        connections = psutil.Process(farm.nodes[f"coordinator-{1 - index}"]["pid"]).net_connections()
-        return [each.laddr for each in connections if each.raddr and leader.endswith(f":{each.raddr.port}")]
+        connections = network.connections(f"coordinator-{1 - index}")
+        return [each for each in connections if leader.endswith(f":{each.port}") and not each.ends[0].is_closed]
 
     eventually(lambda: len(to_the_leader()) >= 2)  # The other is for `Trials`, and stays open too.
     before = to_the_leader()

@@ -18,6 +18,7 @@ from checker.history import Action, Call, History
 from checker.workload.scans import Pixels, Remake, Scan, digest
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.batches import LABEL_HEADER, BlobBatch
+from slicefarm.blobs.protocol import DRAWS_STREAKS
 from slicefarm.blobs.slices import unpack_slice
 from slicefarm.model.api import (
     FIRST_SLICE_HEADER,
@@ -228,6 +229,7 @@ class Client:
     ) -> Call:
         start_s, status, headers = self.history.now_s(), None, {} if action == "follow" else self._headers
         facts["token"], others = self.token, list[dict[str, Any]]()
+        headers = {**headers, **DRAWS_STREAKS} if slots else headers
         try:
             async with (
                 asyncio.timeout(timeout_s),

@@ -16,9 +16,13 @@ from aiohttp.test_utils import make_mocked_request
 
 from checker.lab.copies import StoredCopy
 from slicefarm.archive.folder import FolderArchive
+from slicefarm.blobs.batches import LABEL_HEADER, BlobBatch
 from slicefarm.blobs.format import pack_blocks
+from slicefarm.blobs.forms import BLOSC_MAGIC
 from slicefarm.blobs.pictures import reduced
-from slicefarm.blobs.protocol import Link, Priority
+from slicefarm.blobs.protocol import DRAWS_STREAKS, Link, Priority
+from slicefarm.blobs.slices import pack_sectors, slice_digest, unpack_slice
+from slicefarm.engine.sectors import codec
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.credentials import Credentials
 from slicefarm.model.nodes import LedgerNode, Node, StoreNode
@@ -29,6 +33,7 @@ from slicefarm.store.archiving.source import ArchiveSource
 from slicefarm.store.keeping.disk import Disk
 from slicefarm.store.keeping.pack import Extent
 from slicefarm.store.serving.readers import Previews, ReaderService
+from tests.engine.test_sector_codec import decoded, golden, with_streaks
 
 SCAN, BLOB = "ab", "slices.0.cd"
 IMAGE = np.random.default_rng(0).random((1100, 1100), np.float32)
@@ -194,3 +199,21 @@ async def test_an_archive_may_take_any_time_over_a_slice_while_it_answers(read, 
     monkeypatch.setattr(disk, "has", lambda *_: False)
     monkeypatch.setattr(FolderArchive, "get_range", get_range)
     np.testing.assert_array_equal(await read(size, archived=True), reduced(IMAGE, size or 1100))
+
+
+@pytest.mark.parametrize("has_streaks", [False, True])
+@pytest.mark.parametrize("headers", [{}, DRAWS_STREAKS], ids=["0.10.0", "draws"])
+async def test_only_a_reader_that_cannot_draw_a_slices_streaks_gets_it_as_pixels(
+    disk, unused_tcp_port, headers, has_streaks
+):
+    sectors, closing = golden()
+    image = decoded(sectors, closing := with_streaks(closing) if has_streaks else closing)
+    stored = pack_sectors("slices/1", [*sectors, codec.packed(closing)], len(image), "", slice_digest(image))
+    disk.write(SCAN, {stored.name: stored.blob})
+    path = Link(SCAN, stored.name, ["here"], {}, packed_with=[]).path(Credentials(CONFIG.secret).links)
+    with Threads(2) as pool:
+        async with served(ReaderService(CONFIG, disk, Previews(), pool, AsyncMock()), unused_tcp_port) as client:
+            reply = await client.get(path, headers=headers)
+            blob = bytes(BlobBatch.checked(reply.headers[LABEL_HEADER], await reply.read()).blobs[stored.name])
+    assert blob.startswith(BLOSC_MAGIC) if has_streaks and not headers else blob == stored.blob
+    assert unpack_slice(stored.name, blob).tobytes() == image.tobytes()

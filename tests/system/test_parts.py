@@ -13,6 +13,7 @@ from slicefarm.blobs.format import HEADER
 from slicefarm.blobs.forms import SECTORS_MAGIC
 from slicefarm.blobs.parts import Assembly, is_part
 from slicefarm.blobs.pictures import reduced
+from slicefarm.blobs.protocol import DRAWS_STREAKS
 from slicefarm.client.early import EarlyParts
 from slicefarm.export import export_slices
 from tests.simulated import simulated
@@ -59,7 +60,8 @@ def finish(farm, scan):
     """Returns the stored slices."""
     farm.send(scan, in_order(scan)[FIRST_FRAMES:])
     farm.check(scan)
-    return [farm.get(f"{scan_path(scan.name)}/packed/slices/{row}").content for row in range(scan.rows)]
+    paths = (f"{scan_path(scan.name)}/packed/slices/{row}" for row in range(scan.rows))
+    return [farm.ask("GET", path, headers=DRAWS_STREAKS).content for path in paths]
 
 
 def are_sectors(blobs):

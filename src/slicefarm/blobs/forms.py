@@ -53,6 +53,10 @@ class Form(abc.ABC):
         """Of each whole square of 8 x 8 pixels, if this form gives them sooner than the pixels."""
         return None
 
+    def has_streaks(self, blocks: Blocks) -> bool:
+        """Whether it leaves streaks for the reader to draw."""
+        return False
+
     def base(self, head: memoryview) -> str | None:
         """Of the part whose first block begins so. It is empty for a slice's first part, and None for no part."""
         return None
@@ -143,6 +147,10 @@ class _Sectors(Form):
 
     def block_sums(self, blocks: Blocks) -> np.ndarray:
         return codec.block_sums(*self._whole(blocks))
+
+    def has_streaks(self, blocks: Blocks) -> bool:
+        rings = codec.closing_of(blocks.at(blocks.length - 1)[BASE_BYTES:]).rings
+        return bool(rings and rings.streaks)
 
     def _whole(self, blocks: Blocks) -> tuple[list[memoryview], codec.Closing]:
         if self.base(blocks.at(0)):

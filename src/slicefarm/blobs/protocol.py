@@ -25,6 +25,9 @@ BlobName = Annotated[str, msgspec.Meta(pattern=rf"\A{BLOB_PATTERN}\Z")]
 PRIORITY_HEADER = "Slicefarm-Priority"
 ALSO_AT_HEADER = "Slicefarm-Also-At"
 """Beside a link: the other stores at which its path opens the same."""
+DRAWS_HEADER = "Slicefarm-Draws"
+DRAWS_STREAKS = {DRAWS_HEADER: "streaks"}
+"""Whoever unpacks slices says so. A reader that does not, as a client of 0.10.0, gets those with streaks as pixels."""
 
 
 class Priority(enum.IntEnum):

@@ -13,6 +13,7 @@ from typing import TypeVar
 from slicefarm.blobs.batches import LABEL_HEADER, BlobBatch, blobs_a_read
 from slicefarm.blobs.format import HUGE_BYTES, Bytes, DamagedError
 from slicefarm.blobs.parts import BASE_HEADER, KIND, rest_of
+from slicefarm.blobs.protocol import DRAWS_STREAKS
 from slicefarm.blobs.slices import Parts, unpack_slice
 from slicefarm.blobs.slices import slice_digest as slice_digest
 from slicefarm.blobs.strips import Image
@@ -86,7 +87,9 @@ class Fetcher:
                 named, headers = wanted[:1], {BASE_HEADER: base, LABEL_HEADER: ",".join(rests)}
             path = f"packed/{self._kind}/{','.join(map(str, named))}"
             async with self._streams:
-                answer = await self._ask(path, headers=headers, size_bytes=len(named) * self._unpacked_bytes)
+                answer = await self._ask(
+                    path, headers=headers | DRAWS_STREAKS, size_bytes=len(named) * self._unpacked_bytes
+                )
             try:
                 return await self._unpack_answer(answer, wanted, unpack)
             except DamagedError as error:

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from slicefarm.blobs.batches import LABEL_HEADER
+from slicefarm.blobs.protocol import DRAWS_STREAKS
 from slicefarm.blobs.strips import npy_image
 from slicefarm.client.calling import as_json, scan_path
 from slicefarm.client.endpoints import Endpoints
@@ -89,7 +90,8 @@ class Viewing(Scans):
 
     async def preview(self, scan: str, row: int) -> Preview:
         """The slice so far. Raises 409 `no_preview` if there is none, as before the first projections."""
-        answer = await self._endpoints.ask("GET", f"{scan_path(scan)}/previews/{row}?packed=true", PREVIEW_WAIT_S)
+        path = f"{scan_path(scan)}/previews/{row}?packed=true"
+        answer = await self._endpoints.ask("GET", path, PREVIEW_WAIT_S, headers=DRAWS_STREAKS)
         image = await asyncio.to_thread(checked_slice, answer.headers[LABEL_HEADER], answer.body)
         partial, projections = answer.headers["Slicefarm-Partial"], answer.headers["Slicefarm-Projections"]
         assumed = msgspec.json.decode(answer.headers.get("Slicefarm-Assumed", "[]"), type=list[str])

@@ -12,8 +12,11 @@ from typing import NamedTuple
 from slicefarm.blobs import format as blob_format
 from slicefarm.blobs.batches import READ_BYTES
 from slicefarm.blobs.format import HUGE_BYTES, Bytes, Index, ReadAt
+from slicefarm.blobs.forms import FORMS
 from slicefarm.blobs.parts import KIND, above, renamed
 from slicefarm.blobs.protocol import Link
+from slicefarm.blobs.slices import pack_slice, unpack_slice
+from slicefarm.model.records import blob_slot
 from slicefarm.net.connections import size_of
 from slicefarm.store.keeping.blob_source import BlobSource, NoCopyError
 
@@ -39,6 +42,17 @@ class Copy(NamedTuple):
         self._check_first(index)
         blocks = blob_format.unpack(self.link.blob, self.read_at, index)
         return Content(index.payload_bytes, next_pieces(blocks), blocks)
+
+    def index_if_streaked(self) -> Index | None:
+        form = FORMS.get((index := self.read_index()).magic)
+        with blob_format.decoding(name := self.link.blob):
+            return index if form and form.has_streaks(blob_format.blocks_of(name, self.read_at, index)) else None
+
+    def repacked(self, index: Index) -> Content:
+        """The link's slice alone, as plain pixels in a blob of the same name."""
+        name = self.link.blob
+        image = unpack_slice(name, self.read_at(index.offsets[-1], 0))
+        return _whole([name], [pack_slice(blob_slot(name), image).blob])
 
     def packed(self, base: str | None, rests: Sequence[tuple[str, str]] = ()) -> Content:
         """Only the link's own blob has to be there. `rests` are other slices, each with the reader's base."""

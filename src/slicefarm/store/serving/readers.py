@@ -3,6 +3,7 @@
 Readers have threads and memory of their own, and they give way to scans at the store's gate.
 So neither many nor slow ones hold up a scan.
 A reader who asks for packed blobs gets the stored bytes, checked, and does the unpacking itself.
+Only a slice with streaks that this reader cannot draw is packed anew.
 Pictures are reduced one at a time, and huge ones are unpacked one at a time, which leaves threads for all others.
 """
 
@@ -27,7 +28,7 @@ from slicefarm.blobs.format import HUGE_BYTES, Bytes, Index, ReadAt
 from slicefarm.blobs.forms import FORMS
 from slicefarm.blobs.parts import BASE_HEADER, KIND, REST, is_part
 from slicefarm.blobs.pictures import reduced
-from slicefarm.blobs.protocol import Link, Priority
+from slicefarm.blobs.protocol import DRAWS_HEADER, Link, Priority
 from slicefarm.blobs.slices import unpack_slice
 from slicefarm.blobs.strips import NPY_HEADER_BYTES, STRIP_PIXELS
 from slicefarm.model.config import ClusterConfig
@@ -184,26 +185,30 @@ class ReaderService:
             is_light = not form or form.streams or index.payload_bytes <= _STRIP_BYTES
             return copy.unpacked(index) if is_light and not _is_reduced(link, index) else index
 
+        async def stream_whole(index: Index, make: Callable[[Copy], Content]) -> None:
+            allowance = self._pictures[index.payload_bytes > HUGE_BYTES]
+            size_bytes = index.payload_bytes + index.offsets[-1] * (copy.source is self._archive)
+            await allowance.wait_for_room(owner, size_bytes)
+            with allowance.holding(owner, size_bytes) as hold:
+                content = await self._with_whole(copy, index, run, make)
+                async with allowance.giving_way(hold):
+                    await stream(content)
+
         if self._parts and is_part(link.blob):
             names = [link.blob, *_PART.findall(request.headers.get(LABEL_HEADER, ""))[:MOST_BLOBS]]
             read = functools.partial(self._parts.read, link.scan_id)
             return await stream(await run(lambda: early_parts(names, read), Priority.EARLY_READ))
         if link.packed_with is not None:
+            if DRAWS_HEADER not in request.headers and (streaked := await run(copy.index_if_streaked)):
+                return await stream_whole(streaked, lambda whole: whole.repacked(streaked))
             rests = REST.findall(request.headers.get(LABEL_HEADER, ""))[:MOST_BLOBS]
             return await stream(await run(functools.partial(copy.packed, request.headers.get(BASE_HEADER), rests)))
         if isinstance(found := await run(begin), Content):
             return await stream(found)
-        is_huge = found.payload_bytes > HUGE_BYTES
         if _is_reduced(link, found):
-            file = await self._reduction(copy, run, found, is_huge)
+            file = await self._reduction(copy, run, found, found.payload_bytes > HUGE_BYTES)
             return await stream(Content(len(file), [file]))
-        allowance = self._pictures[is_huge]
-        size_bytes = found.payload_bytes + found.offsets[-1] * (copy.source is self._archive)
-        await allowance.wait_for_room(owner, size_bytes)
-        with allowance.holding(owner, size_bytes) as hold:
-            content = await self._with_whole(copy, found, run, lambda whole: whole.unpacked(found))
-            async with allowance.giving_way(hold):
-                return await stream(content)
+        return await stream_whole(found, lambda whole: whole.unpacked(found))
 
     async def _reduction(self, copy: Copy, run: _Run, index: Index, is_huge: bool) -> Bytes:
         link = copy.link

@@ -24,7 +24,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from slicefarm.blobs.format import Bytes
-from slicefarm.blobs.protocol import Link
+from slicefarm.blobs.protocol import DRAWS_STREAKS, Link
 from slicefarm.model.changes import Changes
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.credentials import LinkKey
@@ -108,7 +108,9 @@ async def _serve(config: ClusterConfig, node: StoreNode, cores: int, channel: so
         name = random.choice(others) if others and node.name not in held.holders else node.name
         link = Link(held.folder, held.blob, [name], {}, archived=not held.holders, packed_with=[])
         url, timeout_s = config.url(config.membership[name], node.zone), _DISK_S if held.holders else None
-        return await as_reader.request("GET", url, link.path(links), timeout_s=timeout_s, times_body=False)
+        return await as_reader.request(
+            "GET", url, link.path(links), headers=DRAWS_STREAKS, timeout_s=timeout_s, times_body=False
+        )
 
     async def locate(asked: Locate) -> Located:
         return await leader.call("/locations", asked, Located)

@@ -132,6 +132,7 @@ PARAMETERS: dict[str, tuple[Any, str]] = {
     "Slicefarm-Digests": (str, "For `slicefarm-rows`: each frame's, with commas between them"),
     "Slicefarm-Base": (str, "The digest of a part that the reader has already"),
     "Slicefarm-Blobs": (str, "Further parts that may come with this one"),
+    "Slicefarm-Draws": (Literal["streaks"], "Without it, a slice with streaks to draw is packed anew, and comes alone"),
 }
 
 ERRORS = {
@@ -207,7 +208,7 @@ OPERATIONS = [
         bytes,
         f"{_GONE} not_final not_saved",
         query="wait",
-        headers="Slicefarm-Base Slicefarm-Blobs",
+        headers="Slicefarm-Base Slicefarm-Blobs Slicefarm-Draws",
         redirects=True,
     ),
     Operation(
@@ -217,6 +218,7 @@ OPERATIONS = [
         bytes,
         f"{_GONE} no_preview",
         query="size packed",
+        headers="Slicefarm-Draws",
         redirects=True,
     ),
     Operation(

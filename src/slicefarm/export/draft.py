@@ -209,7 +209,7 @@ def _finished(out: Path, request: Request, kind: type[Volume]) -> Metadata | Non
     if metadata.request != request:
         raise in_the_way(out, f"is an export {metadata.request.unlike(request)}")
     if metadata.is_outdated:
-        raise in_the_way(out, "is an export by slicefarm 0.9.0 or earlier, which may be wrong")
+        raise in_the_way(out, "is an export by slicefarm 0.10.0 or earlier, which may be wrong")
     return metadata
 
 

@@ -88,11 +88,11 @@ class Metadata(msgspec.Struct, frozen=True, kw_only=True):
     checksum: str | None = None
     """Of the stored pixels. The exports of 0.7.0 and earlier have none."""
     exported_by: str | None = None
-    """The release that wrote it, from 0.10.0 on. The recipe names the one that made the slices."""
+    """The release that wrote it, from 0.11.0 on. The recipe names the one that made the slices."""
 
     @property
     def is_outdated(self) -> bool:
-        """Up to 0.9.0, a stack blended unlit rows, and a series' frames did not record its windows."""
+        """Earlier releases could join a stack wrongly, or leave windows and skips out of a series' frames."""
         is_of_windows = self.request.content == "frames" and self.recipe.settings.is_series
         return not self.exported_by and (is_of_windows or bool(self.request.stack))
 

@@ -61,6 +61,34 @@ Steadied stripes cost a little. In 512 columns with an error of 0.30, removing t
 
 A beamline's steps still wait for all flats, since nothing is known of what they do between the sampled projections.
 
+### The fit missed the flats' noise
+
+A model testing from outside found a scan with shifts and rings 0.6 of its binned noise away from the exact correction, in a beam that changed by 3%. `experiments/late_flats.py` tries 60 such scans, with five flats in each series.
+Neither the rings nor the change was the cause. The two series' means differ by their own noise, and that pattern stays on the detector while the sample moves, so no two lines can fit it. The test allowed just that much.
+
+| The worst of 12, over the noise: plain; binned by 16 | Fitted | Now |
+|---|---|---|
+| The bound | 0.05; 0.10 | |
+| Jitter | 0.28; 0.38 | 0.02; 0.03 |
+| Drift | 0.33; 0.83, and 0.71 in a steady beam | 0.02; 0.03 |
+| A helix | 0.24; 0.48 | 0.03; 0.04 |
+| Beam hardening of 0.3 | 0.05; 0.12 | The same |
+| A lens | 0.03; 0.05 | The same |
+
+| Option | Verdict |
+|---|---|
+| Only `tolerance` 0 takes the exact pass | The default would then be five times its bound away from that |
+| Leave the flats' noise out of the change, as for interlaced scans | Not built. It keeps the short tail, but only by calling another answer exact, and a faint change is then not followed |
+| Hold the fit's miss to the bound, as seen on the 64 sampled projections | Built, in `experiments/bounded_fit.patch`. With shifts every row would be summed twice. Behind beam hardening it held in 60 scans, but see below |
+| **A scan with shifts or a helix waits for all its flats** | Chosen. It is summed once, admission forecasts it rightly, and the second set of stages is gone |
+
+A helix of over 270 degrees also had the noise shrunk out of its change, which left it 0.12 of the noise from flats that a test interpolates by itself. That saves nothing once all flats come first, and is now off.
+
+**The cost is the tail.** With closing flats, such a scan has no previews, and all its computing comes after its last frame. The first row of the table of tails is the nearest figure, and it was not timed again. A beam that changed by more than the flats' noise had that tail already.
+
+**Beam hardening is still fitted.** With the patch and ring removal, 4 of 300 scans broke the bound, one by 0.6 of the binned noise. There the fit missed next to nothing, but it seems to tip the choice between a stripe and a true ring: four others that were tried again without ring removal missed a ninth to a half as much.
+So no test of the fit can keep the bound against each projection's own flat. As it is, the default and `tolerance` 0 share the fit, and so agree. The cure is to wait here too, which took the tail from 2.0 s to 6.6.
+
 ## A beamline's steps
 
 - **Processes, not threads.** Only a process can be ended when it hangs, or crash alone. Waits are counted in ticks, so a paused machine blames no step.

@@ -54,8 +54,10 @@ def halfway(
 def _streaks(settings: ScanSettings) -> bool:
     """In several passes, neighbouring angles have unlike shares of the change, so its noise draws fine streaks.
 
-    Those would be most of what a wide scan returns after its last frame.
+    Those would be most of what a wide scan returns after its last frame. One whose sample moves returns all of it then.
     """
+    if settings.sample_moves:
+        return False
     has_passes = passes(settings) > _SEVERAL_PASSES and not half_turns(settings.chosen.angles_deg)
     return has_passes and settings.columns >= LEAST_COLUMNS and not isinstance(settings, AsIn10)
 

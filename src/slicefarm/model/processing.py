@@ -175,6 +175,10 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
         return False
 
     @property
+    def sample_moves(self) -> bool:
+        return bool(self.shifts_px or self.helical_rows_per_turn)
+
+    @property
     def removes_rings_first(self) -> bool:
         """In front of the other corrections, and not in the sum behind them."""
         can_wait = self.is_wide and (self.ring_strength or 1) <= 1

@@ -24,6 +24,7 @@ CORRECTIONS = {
     "drift": {"shifts_px": DRIFT, "beam_hardening": (1, 0.1)},
     "helix": {"helical_rows_per_turn": -20},
 }
+MOVING = "jitter", "drift", "helix"
 
 
 @functools.cache
@@ -41,14 +42,15 @@ def in_a_beam(moves, is_helical):
 
 
 def streamed(scan, settings, threads, rows=ROWS):
-    """As a worker does it, with the closing flats and the centre last. Also gives how many sectors came before them."""
-    sums = Sums(replace(settings, center=None), rows, threads)
-    for kind, numbers in [("darks", range(5)), ("flats", range(5)), ("projections", range(settings.angles))]:
+    """As a worker does it, with any late flats and the centre last. Also gives how many sectors came before them."""
+    sums, first = Sums(replace(settings, center=None), rows, threads), 10 - late_flats(settings)
+    for kind, numbers in [("darks", range(5)), ("flats", range(first)), ("projections", range(settings.angles))]:
         for number in numbers:
             band = sums.bands.of_frame(kind, number) or range(sums.bands.height)
             sums.add(kind, scan.read_band(kind, [number], band))
     early = len(sums.sectors(0))
-    sums.add("flats", scan.read_band("flats", range(5, 10), sums.band))
+    if first < 10:
+        sums.add("flats", scan.read_band("flats", range(first, 10), sums.band))
     sums.take_center(settings.center)
     return [sums.close(index) for index in range(len(rows))], early
 
@@ -59,9 +61,9 @@ def as_found(scan, correction):
 
 
 @pytest.mark.parametrize("correction", CORRECTIONS)
-def test_in_a_steady_beam_a_corrected_scan_needs_its_closing_flats_only_to_close(threads, correction):
+def test_in_a_steady_beam_a_corrected_scan_needs_its_centre_and_its_late_flats_only_to_close(threads, correction):
     settings = as_found(scan := in_a_beam(0, correction == "helix"), correction)
-    assert in_sectors(settings) and late_flats(settings) == 5
+    assert in_sectors(settings) and late_flats(settings) == (0 if correction in MOVING else 5)
     closed, early = streamed(scan, settings, threads)
     assert early > 1 and all(closed)
     whole = np.array(list(engine.reconstruct(settings, scan.read_band, threads, range(9, 15))))
@@ -97,9 +99,36 @@ def test_a_moving_beam_is_followed_as_well_as_with_all_flats_first(threads, corr
     truth, unfollowed = coarse(steady, settings), replace(settings, closing_flats=None)
     late, first, never = (error(coarse(scan, one), truth) for one in (settings, waiting, unfollowed))
     assert late < 1.1 * first < never / 1.5
-    assert all(streamed(scan, settings, threads)[0]) == (correction == "lens")
+    assert all(streamed(scan, settings, threads)[0]) == (correction != "hardening")
     alone = engine.reconstruct(settings, scan.read_band, threads, range(11, 12))
     assert next(alone).tobytes() == list(engine.reconstruct(settings, scan.read_band, threads, ROWS))[1].tobytes()
+
+
+@pytest.mark.parametrize("moves", [0, 0.02, 0.5])
+@pytest.mark.parametrize("correction", MOVING)
+def test_behind_a_sample_that_moves_each_projection_gets_its_own_flat(threads, correction, moves):
+    """Against flats that are interpolated here. A fit was off by a fifth of the noise, and more in bins."""
+    scan, own = in_a_beam(moves, correction == "helix"), copy.copy(in_a_beam(moves, correction == "helix"))
+    changes, dark = CORRECTIONS[correction] | {"remove_rings": False}, scan.frames["darks"].mean(axis=0)
+    first, last = (some.mean(axis=0) - dark for some in np.split(scan.frames["flats"], 2))
+    time = ((np.arange(scan.settings.angles) + 0.5) / scan.settings.angles)[:, None, None]
+    own.settings = replace(scan.settings, dtype="float32", darks=0, flats=0, flat_value=1, closing_flats=None)
+
+    def exact(counts):
+        own.frames = {"projections": ((counts - dark) / first ** (1 - time) / last**time).astype(np.float32)}
+        return own.volume(threads, ROWS, **changes, tolerance=0)
+
+    def rms(volume, size):
+        bins = volume.shape[1] // size
+        binned = volume[:, : bins * size, : bins * size].reshape(-1, bins, size, bins, size).mean(axis=(2, 4))
+        return np.sqrt(np.mean(np.square(binned)))
+
+    truth = exact(scan.frames["projections"])
+    noise = exact(np.random.default_rng(3).poisson(scan.frames["projections"] - 100.0) + 100) - truth
+    for tolerance, shares in ({}, (1 / 20, 1 / 10)), ({"tolerance": 0}, (1 / 100, 1 / 100)):
+        missed = scan.volume(threads, ROWS, **changes, **tolerance) - truth
+        for size, share in zip((1, 16), shares, strict=True):
+            assert rms(missed, size) < share * rms(noise, size)
 
 
 @pytest.mark.parametrize(("period", "depth"), [(6, 0.02), (31, 0.005), (31, 0.012)], ids=str)
@@ -117,7 +146,7 @@ def test_no_more_is_missed_of_a_fine_or_faint_change_than_of_the_flats_own_noise
         time = ((np.arange(count := len(scan.frames[kind])) + 0.5) / count)[:, None, None]
         light = (scan.frames[kind] - 100.0) * np.exp(stripes * (time.round() if kind == "flats" else time))
         scan.frames[kind] = np.rint(light + 100).astype("u2")
-    assert missed(scan) < 1.1 * missed(steady)
+    assert missed(scan) == 0 if correction in MOVING else missed(scan) < 1.1 * missed(steady)
 
 
 def test_stripes_of_the_beam_that_the_closing_flats_take_out_are_not_steadied_too(threads):

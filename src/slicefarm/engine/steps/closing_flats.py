@@ -2,8 +2,8 @@
 
 What they change of each projection would take a second sum. So that change goes through the stages for a sample of
 the projections, and the sum gets the steady line and the changing one that fit it best. For a lens that is exact.
-It always misses some of the flats' own noise. A row in which it misses more takes the exact pass, where each
-projection gets its own change.
+Behind beam hardening it misses some of the flats' own noise. A row in which it misses more takes the exact pass,
+where each projection gets its own change.
 """
 
 import math
@@ -60,11 +60,8 @@ class ClosingFlats:
         return ~is_fit
 
     def changed(self, first: int, lines: np.ndarray) -> np.ndarray:
-        """These projections, each with its own change."""
-        changed = np.empty(lines.shape, np.float32)
-        for place, line in enumerate(lines):
-            np.add(line, self._change(first + place), out=changed[place])
-        return changed
+        """These projections, each with its own change, behind the stages."""
+        return self._stages(first, lines + np.stack([self._change(first + place) for place in range(len(lines))]))
 
     def _missed(self, change: _Change) -> Iterator[np.ndarray]:
         """Each row's mean square of what the fit leaves of it, for each size of bins."""

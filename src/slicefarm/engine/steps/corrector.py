@@ -196,9 +196,7 @@ class Corrector:
     def _begin(self) -> Detector:
         settings = self._settings
         detector = Detector(self._resampler.settings, self._calibration, self._places - self._calibration.lines.start)
-        stages = partial(stages_for, settings, self._rows, detector.field, self._threads, self._readings, self._center)
-        self._stages, self._stages_of_unfit = stages(), stages() if self._calibration.is_exact else []
-        """The second find their own stripes, which are without the beam's change."""
+        self._stages = stages_for(settings, self._rows, detector.field, self._threads, self._readings, self._center)
         self._early = list(itertools.takewhile(lambda stage: isinstance(stage, OnProjections), self._stages))
         if late_flats(settings):
             self._closing = ClosingFlats(detector.shares, detector.late_change, partial(_through, self._stages))
@@ -244,8 +242,7 @@ class Corrector:
     def _finish(self, first: int, lines: np.ndarray, ready: np.ndarray, stages: slice = slice(None)) -> None:
         corrected = _through(self._stages[stages], first, lines)
         if self._closing and self._unfit.any():
-            changed = _through(self._stages_of_unfit, first, self._closing.changed(first, lines))
-            corrected = np.where(self._unfit, changed, corrected)
+            corrected = np.where(self._unfit, self._closing.changed(first, lines), corrected)
         transmissions(corrected, ready)
 
     def _pass_on(self, first: int, ready: np.ndarray) -> None:
@@ -263,8 +260,6 @@ class Corrector:
         held, self._held = self._held, None
         assert held is not None
         done = 1 + max(place for place, stage in enumerate(self._stages) if not isinstance(stage, OnProjections))
-        if self._closing and self._unfit.any():
-            self._on_all(self._stages_of_unfit[done - 1], self._closing.changed(0, held))
         for stage in self._stages[len(self._early) : done]:
             held = self._on_all(stage, held)
         for first in range(0, len(held), step := max(16, _STRETCH_PIXELS // held[0].size)):

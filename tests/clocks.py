@@ -128,6 +128,12 @@ time.monotonic, time.clock_gettime, time.sleep = monotonic, clock_gettime, sleep
 selectors.DefaultSelector.select = select
 
 
+def pytest_collection_finish():
+    """A full collection would go through all that the suite has imported, and stop a test in real time for a second."""
+    gc.collect()
+    gc.freeze()
+
+
 @pytest.fixture(autouse=True)
 def _virtual_time(request):
     global _clock

@@ -365,7 +365,8 @@ async def test_a_scan_that_an_earlier_release_began_without_naming_its_acquisiti
     shutil.rmtree(bridges.spool)
     fixture.extractall(bridges.spool)
     assert await run(farm, bridges) == 0
-    assert farm.get(scan_path(names[0])).json()["saved_frames"] == 16 and not bridges.held_files()
+    assert not bridges.held_files()
+    await asyncio.to_thread(eventually, lambda: farm.get(scan_path(names[0])).json()["saved_frames"] == 16)
 
 
 @pytest.mark.parametrize("deleted", [1, 2])

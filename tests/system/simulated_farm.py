@@ -125,7 +125,7 @@ class SimulatedFarm(Farm):
         cluster.start()
         asyncio.run(cluster.ready())
         nodes = [
-            {"name": name, "role": node.role, "data_dir": f"{disks.HERE}/{node.machine}/{name}"}
+            {"name": name, "role": node.role, "rack": node.rack, "data_dir": f"{disks.HERE}/{node.machine}/{name}"}
             for name, node in cluster.nodes.items()
         ]
         file = Path(disks.HERE, "cluster.json")

@@ -6,6 +6,7 @@ import select
 import shutil
 import socket
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -13,6 +14,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from slicefarm import Client, ScanSettings
 from slicefarm.client.homes import IngestUrls
 from slicefarm.client.ingest import Ingest
 from slicefarm.client.retries import Retrier
@@ -20,6 +22,7 @@ from slicefarm.local.ports import Ports
 from slicefarm.model.api import Accepted
 from slicefarm.model.config import load_config
 from slicefarm.model.errors import unavailable
+from tests.simulated import simulated
 from tests.system.commands import refusal, slicefarm, succeeds
 from tests.system.farm import Farm, found_in
 from tests.system.scans import random_scan
@@ -162,14 +165,18 @@ def test_a_ledger_member_moves_although_the_leader_has_the_new_file_already(grow
     farm.wait_until_well()
 
 
-def test_a_small_scan_and_its_slices_go_to_one_pair_of_stores_in_two_racks(growing):
-    farm = growing(stores=5, racks=3)
-    succeeds("simulate", "--cluster", farm.file, "--scan", "g/a", "--rows", 8, "--columns", 64, "--angles", 100)
+@simulated()
+def test_a_small_scan_and_its_slices_go_to_one_pair_of_stores_in_two_racks(start_farm):
+    farm, scan = start_farm(workers=1, stores=5, racks=3), random_scan(rows=8, columns=64, angles=100)
+    with Client.from_file(farm.file) as client, ThreadPoolExecutor(4) as senders:
+        client.open(scan.name, msgspec.convert(scan.settings, ScanSettings))
+        list(senders.map(lambda it: client.put_frame(scan.name, *it, scan.frames[it[0]][it[1]]), scan.slots))
+        client.wait(scan.name)
     eventually(lambda: not farm.cluster()["audits_pending"])
-    indexes = found_in(farm.file.parent, "store-*/blobs/*/index")
+    indexes = found_in(farm.file.parent, "*/store-*/blobs/*/index")
     for kind in ("projections", "slices"):
         held = sorted((index.read_text().count(kind), farm.nodes[index.parts[-4]]["rack"]) for index in indexes)
-        assert held[-1][0] + held[-2][0] > sum(count for count, _ in held) / 2  # A busy machine makes writers hedge.
+        assert held[-1][0] + held[-2][0] > 0.7 * sum(count for count, _ in held), held  # A slow sync makes it hedge.
         assert held[-1][1] != held[-2][1]
 
 

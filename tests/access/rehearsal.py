@@ -65,7 +65,10 @@ class Site:
         job = {"SLURMD_NODENAME": machine, "SLURM_JOB_ID": "7", "SLURM_CPUS_PER_TASK": "1", "SLURM_MEM_PER_NODE": "900"}
         with Path(f"{name}.log").open("ab") as log:
             environment = os.environ | job | {"SLICEFARM": shutil.which("slicefarm")}
-            self.processes[name] = subprocess.Popen([*self.network.enter(machine), *argv], stderr=log, env=environment)
+            # Linux shares busy cores by session. In one session, the whole site would get as much as one other node.
+            self.processes[name] = subprocess.Popen(
+                [*self.network.enter(machine), *argv], stderr=log, env=environment, start_new_session=True
+            )
 
 
 def run_scans(stop):

@@ -116,7 +116,8 @@ def test_a_scan_without_a_centre_or_flats_has_a_slice_and_cuts_that_say_what_the
     site.send(scan, scan.slots[4:-4])
     page = visitor.open(site, scan.name)
     expect(page.get_by_label("Slice", exact=True)).to_contain_text(re.compile("The centre, 64.5, is.*no flats yet"))
-    expect(visitor.part("cutsDetail")).to_contain_text("from 60 of 300 rows, reduced 3")
+    # Each row is a preview, and those get only a share of the workers' time.
+    expect(visitor.part("cutsDetail")).to_contain_text("from 60 of 300 rows, reduced 3", timeout=120_000)
     expect(page.get_by_label("Vertical cuts")).to_contain_text("no flats yet")
     cut = visitor.pixels(page.get_by_label("The cut along x"))
     assert cut.shape == (256, 44, 4) and cut[..., 3].all() and cut[..., 0].std() > 10

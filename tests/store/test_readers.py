@@ -201,19 +201,25 @@ async def test_an_archive_may_take_any_time_over_a_slice_while_it_answers(read, 
     np.testing.assert_array_equal(await read(size, archived=True), reduced(IMAGE, size or 1100))
 
 
-@pytest.mark.parametrize("has_streaks", [False, True])
 @pytest.mark.parametrize("headers", [{}, DRAWS_STREAKS], ids=["0.10.0", "draws"])
-async def test_only_a_reader_that_cannot_draw_a_slices_streaks_gets_it_as_pixels(
-    disk, unused_tcp_port, headers, has_streaks
-):
+async def test_only_a_reader_that_cannot_draw_streaks_gets_such_slices_as_pixels(disk, unused_tcp_port, headers):
+    def stored(row, closing):
+        digest = slice_digest(decoded(sectors, closing))
+        packed = pack_sectors(f"slices/{row}", [*sectors, codec.packed(closing)], closing.columns, "", digest)
+        disk.write(SCAN, {packed.name: packed.blob})
+        return packed
+
+    async def read(first, *others):
+        link = Link(SCAN, first.name, ["here"], {}, packed_with=[other.name for other in others])
+        reply = await client.get(link.path(Credentials(CONFIG.secret).links), headers=headers)
+        blobs = BlobBatch.checked(reply.headers[LABEL_HEADER], await reply.read()).blobs
+        return {name: bytes(blob) for name, blob in blobs.items()}
+
     sectors, closing = golden()
-    image = decoded(sectors, closing := with_streaks(closing) if has_streaks else closing)
-    stored = pack_sectors("slices/1", [*sectors, codec.packed(closing)], len(image), "", slice_digest(image))
-    disk.write(SCAN, {stored.name: stored.blob})
-    path = Link(SCAN, stored.name, ["here"], {}, packed_with=[]).path(Credentials(CONFIG.secret).links)
+    plain, streaked, other = stored(1, closing), stored(2, with_streaks(closing)), stored(3, closing)
     with Threads(2) as pool:
         async with served(ReaderService(CONFIG, disk, Previews(), pool, AsyncMock()), unused_tcp_port) as client:
-            reply = await client.get(path, headers=headers)
-            blob = bytes(BlobBatch.checked(reply.headers[LABEL_HEADER], await reply.read()).blobs[stored.name])
-    assert blob.startswith(BLOSC_MAGIC) if has_streaks and not headers else blob == stored.blob
-    assert unpack_slice(stored.name, blob).tobytes() == image.tobytes()
+            together, alone = await read(plain, streaked, other), (await read(streaked))[streaked.name]
+    assert together == {each.name: each.blob for each in (plain, streaked, other) if headers or each != streaked}
+    assert alone == streaked.blob if headers else alone.startswith(BLOSC_MAGIC)
+    assert slice_digest(unpack_slice(streaked.name, alone)) == streaked.digest

@@ -44,9 +44,7 @@ class Copy(NamedTuple):
         return Content(index.payload_bytes, next_pieces(blocks), blocks)
 
     def index_if_streaked(self) -> Index | None:
-        form = FORMS.get((index := self.read_index()).magic)
-        with blob_format.decoding(name := self.link.blob):
-            return index if form and form.has_streaks(blob_format.blocks_of(name, self.read_at, index)) else None
+        return _index_if_streaked(self.link.blob, self.read_at)
 
     def repacked(self, index: Index) -> Content:
         """The link's slice alone, as plain pixels in a blob of the same name."""
@@ -54,8 +52,11 @@ class Copy(NamedTuple):
         image = unpack_slice(name, self.read_at(index.offsets[-1], 0))
         return _whole([name], [pack_slice(blob_slot(name), image).blob])
 
-    def packed(self, base: str | None, rests: Sequence[tuple[str, str]] = ()) -> Content:
-        """Only the link's own blob has to be there. `rests` are other slices, each with the reader's base."""
+    def packed(self, base: str | None, rests: Sequence[tuple[str, str]] = (), draws: bool = True) -> Content:
+        """Only the link's own blob has to be there. `rests` are other slices, each with the reader's base.
+
+        Unless the reader `draws` streaks, it must ask again for others that have some.
+        """
         (link, source, read_at), index, beside = self, self.read_index(), dict[str, Bytes]()
         head, start = (base and above(link.blob, read_at, index, base)) or (b"", 0)
         name, size_bytes = renamed(link.blob, KIND) if head else link.blob, len(head) + index.offsets[-1] - start
@@ -70,7 +71,9 @@ class Copy(NamedTuple):
         for other in link.packed_with or ():
             with contextlib.suppress(NoCopyError):  # The reader asks for it again.
                 if source.has(link.scan_id, other):
-                    beside[other] = source.read_whole(link.scan_id, other)
+                    blob = source.read_whole(link.scan_id, other)
+                    if draws or not _index_if_streaked(other, blob_format.in_memory(blob)):
+                        beside[other] = blob
         for other, its_base in rests:
             with contextlib.suppress(NoCopyError):
                 if source.has(link.scan_id, other):
@@ -111,6 +114,12 @@ def next_pieces(blocks: Iterator[Bytes]) -> list[Bytes]:
         taken.append(block)
         size += len(block)
     return taken
+
+
+def _index_if_streaked(name: str, read_at: ReadAt) -> Index | None:
+    form = FORMS.get((index := blob_format.read_index(name, read_at)).magic)
+    with blob_format.decoding(name):
+        return index if form and form.has_streaks(blob_format.blocks_of(name, read_at, index)) else None
 
 
 def _whole(names: list[str], pieces: list[Bytes]) -> Content:

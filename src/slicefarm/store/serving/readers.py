@@ -199,10 +199,11 @@ class ReaderService:
             read = functools.partial(self._parts.read, link.scan_id)
             return await stream(await run(lambda: early_parts(names, read), Priority.EARLY_READ))
         if link.packed_with is not None:
-            if DRAWS_HEADER not in request.headers and (streaked := await run(copy.index_if_streaked)):
+            draws, base = DRAWS_HEADER in request.headers, request.headers.get(BASE_HEADER)
+            if not draws and (streaked := await run(copy.index_if_streaked)):
                 return await stream_whole(streaked, lambda whole: whole.repacked(streaked))
             rests = REST.findall(request.headers.get(LABEL_HEADER, ""))[:MOST_BLOBS]
-            return await stream(await run(functools.partial(copy.packed, request.headers.get(BASE_HEADER), rests)))
+            return await stream(await run(functools.partial(copy.packed, base, rests, draws)))
         if isinstance(found := await run(begin), Content):
             return await stream(found)
         if _is_reduced(link, found):

@@ -47,7 +47,7 @@ def test_fewer_rays_change_a_slice_by_far_less_than_its_noise_also_when_binned(o
     monkeypatch.setattr(bundle, way, lambda *_: off)
     change, noise = fewer - closed(settings, frames).final.image, photon_noise(phantom, settings)
     for side in (512, 32):
-        assert 0 < rms(reduced(change, side)) < rms(reduced(noise, side)) / 100
+        assert 0 < rms(reduced(change, side)) < rms(reduced(noise, side)) / (100 if order == "a wedge" else 150)
 
 
 def test_their_bytes_do_not_depend_on_the_threads_the_bundle_or_the_cpu():

@@ -103,3 +103,41 @@ A model that wrote none of these changes read their diffs, apart from the tests 
 | `tests/stages.py` | The same three selections, and any failure fails it. Its plugin keeps all 10,052 tests. On 32 cores the fault runs now share the machine |
 | Expected failures of centres, stacks, the report and third copies | Each is an ordinary test now, with the same input and a bound as tight |
 | Two mixed scans in `test_reviving` | The same demands. They write the old declaration, since senders can no longer mix a scan |
+
+## From 00e9ef5e to the release of 0.11.0
+
+A model that wrote none of the code or the tests gave these verdicts. Up to 68b236d1 there are 311 commits, which change 224 existing files of tests, the checker and the promises, and delete 10.
+It read every passage that lost a line or gained a skip, and every addition to the checker's old files and to the promises. It also read each change to an assertion that was itself new since 00e9ef5e.
+
+**No limit, seed or plan of the fault runs of 00e9ef5e is weaker.** These checks are weaker, and follow a decided change.
+
+| Change | Decided by |
+|---|---|
+| Bounds on rounding are checked at a tolerance of 1e-4. The default has a 20th of the noise, where late corrections had a 30th | The rounding. The old bounds still run at 1e-4 |
+| Senders that resume or share a scan must name its acquisition. A scan with only flats no longer goes to either file | Acquisitions. A retake must now add nothing, where it had to fail the scan |
+| Live scans no longer pass work with a deadline. Scans that were only declared keep others out until they stall. A resumed scan may exceed its share. Two expected failures went with that | [The queue's conflicts](one-queue.md#tests-that-changed) |
+| A refusal may take 15 forecasts, and not 5 | The queue's one rule. It takes just 15, so the limit has no slack. It is a cost in CPU, which no promise limits |
+| The tests of cuts, estimates and stores' notes of refusals are deleted | They went with their mechanisms. Stored layers are still read, and `test_parts.py` has the faults of `test_layers.py` |
+| A folder of several scans is refused without flags, and so is a long first step from 0. A scan that 0.7.0 began from such a folder need not resume | [Files' own records](what-files-record.md), with an upgrade step. **The brief's three exceptions do not name it.** It refuses more, and answers nothing wrongly |
+
+These are weaker, and **no decided change justifies them**.
+
+| Change | Verdict |
+|---|---|
+| `earlier_scans_undelayed` has two new known misses: a slow link at a takeover, and short memory | **Open bugs**, each with an expected failure that keeps the old demand. The journal of the queue says that the old rules had the second too |
+| The runs with a sick machine or rack became an expected failure that CI skips. Their promise names three misses | **An open bug** of a promise that is new in this release. The runs must keep every other promise, with reads under 6 s |
+| A sick path must be left within 2 s after all paths were held up, and not 1 (`test_paths.py`) | **Not restored.** It takes 1.01 or 1.11 s, in 13 runs. The commit gives no reason. The promised 3 s still hold |
+| Fewer rays may change a slice by a 100th of its noise. Its draft had a 150th | **Restored** for six of the seven cases, which have a 260th or less. The wedge has a 144th |
+
+All other changes are as strict, or stricter. That includes these.
+
+| Change | Why |
+|---|---|
+| The tutorial's centring is judged by its last report | The page gained a report of the scan that is askew on purpose |
+| Virtual time leaves out garbage collections | It hides only what earlier tests left. Any other step of over 0.5 s still moves the clock |
+| The DECTRIS bridge must have let go of its frames before the stores are killed | It demands more before the same faults and assertions |
+| A stand-in in `test_evidence.py` takes one more argument | No assertion changed |
+| The simulator's operator confirms deletions in doubt | Only after two stores were down together, after a fault of the ledger, and with the alarm raised. The manual asks for the same |
+| Deleted expected failures of centres, the report, third copies, receipts, triggers and a tiny rush | Ordinary tests have their cases. The killed bridge's script is one that CI skips, and another test has its kill |
+
+**Not read:** new files of tests, tests that only gained lines, and the ends of five long passages, of which only the tests' names or lost lines were seen. The tests of this range were not run without their features.

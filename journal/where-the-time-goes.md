@@ -158,3 +158,8 @@ The slow acknowledgements looked like the cost of [fewer hedges](one-judge-of-pa
 - **That guess was wrong.** In turn, the acknowledgements are alike, so the machines had been slower earlier.
 - **The ordinary scan has gained nothing, and was slower in all six runs than the earlier commit in its two.** The cause is not known. Suspect the search, which now ends later on busy cores, and the longer closing of the slowest workers.
 - The earlier commit took 3.2 and 3.5 s on the third question's machines. So a gain of under a second between two tables says nothing. Only phase retrieval and 1,500 angles moved by more.
+
+## The fifth question
+
+The release's targets are stated for this layout, as the worst of three runs, and most recipes have only had single runs of earlier commits.
+**What are the release's figures, and how do they compare with 00e9ef5e and Dask in turn on the same machines?** One machine cannot show what unequal machines and a real link add.

@@ -158,7 +158,9 @@ def _read(name: str, value: Any) -> Any:
 
 
 def flag_of(name: str) -> str:
-    return "--" + {"steps": "step", "shifts_px": "shifts"}.get(name, name).replace("_", "-")
+    """Of a setting, or of one of its numbers, such as `beam_hardening.2`."""
+    setting = name.partition(".")[0]
+    return "--" + {"steps": "step", "shifts_px": "shifts"}.get(setting, setting).replace("_", "-")
 
 
 def _varied(text: str) -> dict[str, tuple[float, ...]]:

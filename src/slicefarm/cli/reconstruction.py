@@ -77,8 +77,7 @@ class Reconstruction:
             _write_recipe(npy, made := self._here.recipe(settings, sweep, search, flaws[0], Report()))
             pictures.save_all(npy)
         self._tell(made)
-        flag = flag_of(sweep.name.partition(".")[0])
-        typer.echo(f"{folder} has a picture of each. Pick the best, and give its number with {flag}.")
+        typer.echo(f"{folder} has a picture of each. Pick the best, and give its number with {flag_of(sweep.name)}.")
 
     @contextlib.contextmanager
     def _npy(self, for_sweep: bool, size_bytes: int = 0) -> Iterator[Path]:

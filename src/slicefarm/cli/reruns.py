@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from slicefarm.cli.batches import NAME, Batch, matching, own_name, say
 from slicefarm.cli.connecting import Json, Scan, connected
-from slicefarm.cli.flags import Rows, metadata_flag, recipe_flags, row_range, take_list, takes
+from slicefarm.cli.flags import Rows, flag_of, metadata_flag, recipe_flags, row_range, take_list, takes
 from slicefarm.cli.reports import warn
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, invalid
@@ -163,10 +163,10 @@ async def sweep(
     finally:
         if not keep_as:
             await _remove(client, name)
-    what, flag = f"values of {planned.setting}" if planned.setting else "centres", planned.name.replace("_", "-")
+    what = f"values of {planned.setting}" if planned.setting else "centres"
     typer.echo(
         f"{folder} holds row {row} at {len(planned.numbers)} {what}, from {planned.numbers[0]:g} to "
-        f"{planned.numbers[-1]:g}. Pick the best, and give its number to `slicefarm rerun --{flag}`."
+        f"{planned.numbers[-1]:g}. Pick the best, and give its number to `slicefarm rerun {flag_of(planned.name)}`."
     )
 
 

@@ -302,6 +302,7 @@ def _compare(
         if slot not in records:
             raise Problem(409, "cancelled", f"Scan {name!r} was cancelled, and takes no more frames.")
         if records[slot].digest != digest:
-            raise Problem(409, "conflict", f"Other pixels are already saved as {slot} of {name!r}.")
+            told = f"Other pixels are already saved as {slot} of {name!r}. Another scan needs another name."
+            raise Problem(409, "conflict", told)
         if (saved_deg := records[slot].angle_deg) != angle_deg:
             raise Problem(409, "conflict", f"{slot} of {name!r} is already saved, with the angle {saved_deg}.")

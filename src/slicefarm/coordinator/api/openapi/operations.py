@@ -369,7 +369,7 @@ OPERATIONS += [
         name=each.name.replace("_", "_volume_", 1),
         request=each.request.replace(_S, _S + "/volumes/{volume}"),
         summary=f"Of one volume of a series: {each.summary[0].lower()}{each.summary[1:]}",
-        errors=f"{each.errors} not_final",
+        errors=each.errors if "not_final" in each.errors else f"{each.errors} not_final",
     )
     for each in OPERATIONS
     if each.name.partition("_")[2] in _OF_VOLUMES and _S in each.request

@@ -6,7 +6,7 @@ Found by a model testing the unattended commands from outside. Its scripts: `fol
 
 **Cause.** There were three rules for a scan's end. One asked for no rest, one took half a turn for a whole scan, and none looked beyond the named file. Old TIFFs counted as a new scan's frames.
 
-**Fix.** `GrowingScan.rest_s` is the one rule, and [the manual](../../../docs/following.md#when-a-scan-has-ended) gives it. The HDF5 reader notes each file that it reaches or misses, and an attempt hands those to the watcher. Walking all links of a file was not chosen, since one to another scan's data would keep it waiting.
+**Fix.** `GrowingScan.rest_s` is the one rule, and [the manual](../../../docs/files.md#when-a-scan-has-ended) gives it. The HDF5 reader notes each file that it reaches or misses, and an attempt hands those to the watcher. Walking all links of a file was not chosen, since one to another scan's data would keep it waiting.
 
 A folder's pauses come from its files' times. A half-overwritten one thus shows the time between the two acquisitions as a pause, which vanishes once the last file is replaced. It is not followed while its first projection is newer than its last. A file that begins with other frames than its earlier scan, but ends with the same, waits for `--quiet-s`.
 

@@ -17,7 +17,7 @@ Models that tested 0.9.0 from outside left these leads. Each fix has a test that
 | `mark_archived` may meet values of over 6 MiB | The records of 100,000 measured projections and 16,384 slices take 3.7 MiB, and their angles under 1 more. With the limit lowered to 100 bytes, an archived scan's records were saved one by one, and all loaded again | |
 | `bslz4` frames with a changed bit in their first 16 bytes give other pixels | None of the 128 bits did, in frames of three sizes. The format has no checksum, so later bits can | |
 | `Fence.commit` repeats an invalid transaction for ever | So it would. Still no way to cause one is known | |
-| A stalled scan that lacks an opening flat or dark has an empty report | So it has, by the code. [The report needs them](../docs/report.md#when-it-is-made) | |
+| A stalled scan that lacks an opening flat or dark has an empty report | So it has, by the code. [The report needs them](../docs/report.md) | |
 | Archived scans leave empty folders in `blobs/` | None was left ten minutes into a long day, and a store does not list them | |
 | systemd stops a store whose viewing process is killed for memory | So its default says. The unit now has `OOMPolicy=continue`. It was not run under systemd | `tests/access/test_deployment.py` |
 | Viewers have an allowance of memory beside that of readers | So they have, and the manual now says so. With one for both, a hung view would hold up readers | |

@@ -14,7 +14,7 @@ That found four faults, and all are fixed. One could lose data. None gave a wron
 | The five main ones, and every named rule | The same words |
 | Known misses | The slow archive is gone. That on slow disks is reworded |
 | Racks, third copies, series, views, events, joining, upgrades | New |
-| Rounding | Eased for [slices in sectors](../docs/sectors.md): one pixel may move further, the tolerance may be taken of the coded energy, and late corrections may differ by a 30th of the noise. That last bound is estimated, not proven. `tolerance` 0 stays exact |
+| Rounding | Eased for [slices in sectors](../docs/engine.md#get-a-short-tail): one pixel may move further, the tolerance may be taken of the coded energy, and late corrections may differ by a 30th of the noise. That last bound is estimated, not proven. `tolerance` 0 stays exact |
 
 ## Method
 

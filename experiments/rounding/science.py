@@ -2,8 +2,8 @@
 
     python -m experiments.rounding.science
 
-The engine's error is its distance from the formulas in docs/engine.md, worked in float64 at random pixels. Photon noise
-is what a fresh draw of it changes. Roughness is the noise that rounding sees in the slice, which includes streaks.
+The engine's error is its distance from the formulas in engine/README.md, worked in float64 at random pixels. Photon
+noise is what a fresh draw of it changes. Roughness is the noise that rounding sees in the slice, streaks included.
 """
 
 import numpy as np

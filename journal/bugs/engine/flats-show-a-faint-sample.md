@@ -14,7 +14,7 @@ Refusing such a file [was undone](sound-flats-refused-as-mixed-up.md). No slice 
 **A wrong guess.** Holding most of the pattern is not enough. Closing flats share the beam's moved stripes with the last views, and 10 of 40 sound scans were refused whose beam
 also fell by just what the sample takes. Now nothing but noise may be left of the pattern, and it must not have grown much since the first views.
 
-**Counts** are in [the manual](../../../docs/bad-frames.md#frames-that-look-like-another-kind). Before, none of those that are now named had a warning.
+**Counts** are in [the manual](../../../docs/reruns.md#bad-frames-that-are-not-noticed). Before, none of those that are now named had a warning.
 The 690 scans of `experiments.checks` with seeds 7000 to 7004 have the findings that they had.
 
 **Cost.** One of 50 sound scans with that coincidence has the finding. Each checked row's answer has about 20 more bytes, and the check bins every flat instead of ten.

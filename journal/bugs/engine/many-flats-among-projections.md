@@ -26,7 +26,7 @@ tiny samples that swing into view, so the sample must now appear away from the e
 
 [A lost beam passed for the sample](lost-beam-passes-for-the-sample.md) too.
 
-**Counts** are in [the manual](../../../docs/bad-frames.md#frames-that-look-like-another-kind). Before, none of 200 such scans was refused.
+**Counts** are in [the manual](../../../docs/reruns.md#bad-frames-that-are-not-noticed). Before, none of 200 such scans was refused.
 
 **Cost.** One of 100 sound scans of a tiny sample that swings into view is refused, until `--keep-bad-frames` is given. `submit --trust-angles` now reads the checked rows too.
 

@@ -1,4 +1,4 @@
-"""Filtered back-projection on a frequency grid, with the same bytes on every machine. See docs/engine.md."""
+"""Filtered back-projection on a frequency grid, with the same bytes on every machine. See README.md."""
 
 from slicefarm.engine.center.search import find_center
 from slicefarm.engine.full_turn import check_geometry

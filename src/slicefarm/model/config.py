@@ -106,7 +106,7 @@ class WorkerSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     """Defaults to all that it may use."""
     memory_mb: Positive | None = None
     """For running sums. Defaults to half of the machine's memory. A container's or a batch job's limit lowers this and
-    `staging_mb`. See docs/sectors.md#scans-beyond-the-workers-memory."""
+    `staging_mb`. See docs/engine.md#the-largest-scans."""
     limit_share: Annotated[float, msgspec.Meta(gt=0, le=1)] = 1.0
     """The part of a container's memory limit that a worker may count on, where several nodes share the container."""
     reserve_mb: Annotated[float, msgspec.Meta(ge=0)] | None = None

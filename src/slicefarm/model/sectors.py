@@ -1,4 +1,4 @@
-"""Which scans are summed in sectors. That follows from the recipe alone. See docs/sectors.md."""
+"""Which scans are summed in sectors. That follows from the recipe alone. See engine/README.md."""
 
 import functools
 import itertools

@@ -1,4 +1,4 @@
-/* What the native files share. docs/engine.md has the geometry and the formulas.
+/* What the native files share. docs/engine.md has the geometry, and engine/README.md the formulas.
  *
  * A row's sum is half of its slice's spectrum, on a grid of complex cells. A cell's `across` is the frequency that
  * belongs to the slice's first index, and its `down` belongs to the second: the way back transposes once.

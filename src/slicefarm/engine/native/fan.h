@@ -1,4 +1,4 @@
-/* Spreads neighbouring rays together, for a third of the arithmetic. docs/methods.md has the idea.
+/* Spreads neighbouring rays together, for a third of the arithmetic. engine/README.md has the idea.
  *
  * The rays of a fan are sampled anew where they cross the same lines of the grid, its ribs. On a rib they need only be
  * spread along it, and their sum is then spread across it once for all.

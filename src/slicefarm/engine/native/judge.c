@@ -1,4 +1,4 @@
-/* Which projections of a row are bad. Each is compared with the good ones before it. docs/engine.md has the rules.
+/* Which projections of a row are bad. Each is compared with the good ones before it. engine/README.md has the rules.
  *
  * A verdict falls between a line's transform and its spreading, so the frames are read only once.
  */

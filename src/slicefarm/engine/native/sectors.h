@@ -1,4 +1,4 @@
-/* What the native files share about sectors. engine/sectors/ has the Python side, and docs/sectors.md the method. */
+/* What the native files share about sectors. engine/sectors/ has the Python side, and engine/README.md the method. */
 #pragma once
 
 enum {

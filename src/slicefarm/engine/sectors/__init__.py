@@ -1,1 +1,1 @@
-"""Slices whose cells are finished, coded and freed while the scan runs. See docs/sectors.md."""
+"""Slices whose cells are finished, coded and freed while the scan runs. See engine/README.md."""

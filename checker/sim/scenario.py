@@ -87,7 +87,7 @@ async def _settle(rig: Rig, client: Client, saboteur: Saboteur, work: Work) -> N
 
 
 def _may_doubt_deletions(history: History) -> bool:
-    """Two stores were down together after a fault of the ledger. docs/erasing.md then asks for the operator's word."""
+    """Two stores were down together after a fault of the ledger. docs/retention.md then asks the operator."""
     faults = [each for each in history.entries if isinstance(each, Fault)]
     since_s = min((fault.start_s for fault in faults if "ledger" in fault.roles), default=math.inf)
     outages = [(node, fault) for fault in faults for node in fault.nodes if node.startswith("store")]

@@ -156,7 +156,7 @@ The last column gives files under `tests`, and each entry names the tests themse
 | Keep, first | `copies/drained_rack_costs_third_copies` | fixed | [drained-rack-costs-third-copies](bugs/upkeep/drained-rack-costs-third-copies.md) | `coordinator/test_spreading.py` |
 | Keep | `suspected/lost_ledger_drops_unfinished_scans` | fixed | [lost-ledger-strands-unfinished-scans](bugs/series/lost-ledger-strands-unfinished-scans.md) | `system/test_drains.py`, `system/test_reviving.py` |
 | Keep | `recovery/rebuild_gives_up_on_a_slow_scan` | fixed | [rebuild-invents-volumes](bugs/recovery/rebuild-invents-volumes.md) | `coordinator/test_rebuilding.py`, `system/test_rebuilding.py` |
-| Keep | `suspected/ledger_snapshot_serves_the_past` | fixed, but for what [cannot be noticed](../docs/ledger.md#limits) | [snapshot-serves-the-past](bugs/ledger/snapshot-serves-the-past.md) | `ledger/test_attendance.py`, `ledger/test_rollback.py` |
+| Keep | `suspected/ledger_snapshot_serves_the_past` | fixed, but for what [cannot be noticed](../docs/promises.md#limits) | [snapshot-serves-the-past](bugs/ledger/snapshot-serves-the-past.md) | `ledger/test_attendance.py`, `ledger/test_rollback.py` |
 | Keep | `copies/missing_copy_waits_for_grace` | fixed | [missing-copy-waits-for-grace](bugs/upkeep/missing-copy-waits-for-grace.md) | `coordinator/test_third_copies.py` |
 | Keep | `history/running_series_lacks_third_copies` | fixed | [running-series-lacks-third-copies](bugs/series/running-series-lacks-third-copies.md) | `coordinator/test_third_copies.py` |
 | Keep | `outside/failed_mend_waits_for_next_scrub` | fixed | [second-copies-on-a-bare-mount-point](bugs/upkeep/second-copies-on-a-bare-mount-point.md) | `store/test_second_tree.py`, `system/test_series.py` |

@@ -76,14 +76,14 @@ slice at four times its size, to keep its share of a core small.
 
 ## What is erased, and on what proof
 
-Nothing goes because of its age, or because it cannot be parsed. The last column names the [faults](../docs/checker.md#faults) with which
+Nothing goes because of its age, or because it cannot be parsed. The last column names the [faults](../checker/README.md#faults) with which
 the checker attacks the proof, or else the tests that do.
 
 | What | The proof that is awaited | Attacked by |
 |---|---|---|
 | A surplus or damaged copy, or one that moves off a store | Two other machines have just read their copies and found them sound. The ledger names them, by a write that shows that this leader still leads. Nobody has listed the scan on that store since | `last_copy`, `flip`, `pause`, `partition`, and the drain after each run |
 | A blob that no record names | The scan has ended, and its records were read after that. The same write and listing as above | `rollback`, `old`, and contested frames |
-| All of a deleted scan, on the stores | The deletion is in the ledger, and [not in doubt](../docs/erasing.md#deletions-in-doubt) | `rollback`, `kill`, `power` |
+| All of a deleted scan, on the stores | The deletion is in the ledger, and [not in doubt](../docs/retention.md#deletions-in-doubt) | `rollback`, `kill`, `power` |
 | All of a deleted scan, in the archive | The same, the folder has the identity file, and [this cluster is its only owner](../docs/archive.md#an-archive-belongs-to-one-cluster) | `unmount`, `rollback` |
 | The stores' copies of a scan that was just archived | The [checks](../docs/archive.md#archiving), each in a folder with the identity file | `unmount`, `power` |
 | Copies of an archived scan that turn up later, on a store that returns, from a backup or by a resend | The archive has just been read, mended from these copies if need be, and has two sound ones of each | `last_copy`, `old` |
@@ -91,7 +91,7 @@ the checker attacks the proof, or else the tests that do.
 | An earlier manifest | The header names a newer one. Or the records are back in the ledger, and another manifest stays | `kill`, `power` |
 | A file in the archive, by being replaced | It was read and is damaged, and the new one is checked and synced first | `last_copy`, `tests/system/test_loss.py` |
 | Space in a pack, and an empty pack | The blob was dropped on one of these proofs, and that is synced. A pack goes only if every byte of it is accounted for | `power`, `tests/store` |
-| A ledger member's own copy | [Its contents are saved beside it, or the ledger is proven to contain it](../docs/ledger.md#copies-that-are-set-aside) | `old`, `empty`, `flip`, `second_restart` |
+| A ledger member's own copy | [Its contents are saved beside it, or the ledger is proven to contain it](../docs/backup.md#a-ledger-that-has-gone-backwards) | `old`, `empty`, `flip`, `second_restart` |
 | A frame in a bridge's spool | The cluster has acknowledged it, or it is saved in `aside/` | `tests/bridges` |
 | A draft of a frame in a spool | The same, or it was cut short and fails its checksum | `tests/bridges` |
 | Drafts of the archive or an export | They never had their final name, so nothing counts on them | `power`, `tests/export` |

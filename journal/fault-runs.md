@@ -1,6 +1,6 @@
 # Results of fault runs
 
-[The promises](../docs/promises.md) name the rules, and [the checker's page](../docs/checker.md) the commands. The first two sections are from before release 0.4.0.
+[The promises](../docs/promises.md) name the rules, and [the checker's page](../checker/README.md) the commands. The first two sections are from before release 0.4.0.
 
 ## On one machine
 

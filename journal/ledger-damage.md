@@ -47,7 +47,7 @@ In a joiner, a deletion that etcd is just compacting away was covered only by th
 
 | Copy | What is checked |
 |---|---|
-| SQLite | Every page and record, and a total of all checksums that shows pages from different times, at the start and after a failed write. The node then answers from memory, so it needs as much as the file's size. A damaged `ledger.sqlite-wal` after a crash counts as [going backwards](../docs/ledger.md#a-ledger-that-has-gone-backwards) |
+| SQLite | Every page and record, and a total of all checksums that shows pages from different times, at the start and after a failed write. The node then answers from memory, so it needs as much as the file's size. A damaged `ledger.sqlite-wal` after a crash counts as [going backwards](../docs/backup.md#a-ledger-that-has-gone-backwards) |
 | A running etcd member | Each record that it reads. Every 5 s, or less often in a large ledger, it reads all of them and compares their keys with another member's. If it has fallen so far behind that it is sent a database file, it answers no caller until that has passed |
 | A member that joins, before it votes | Every record, and that another member has the same keys. If it was sent a database file, also that each recent deletion has left none of its keys |
 | A stopped member, before it may start a new cluster | Every entry of its database file, the file's structure, its deletions, its place in etcd's log, and that its last confirmed writes have their revisions |

@@ -5,7 +5,7 @@
 ## Problem
 
 Stores must check a token without the coordinator, at 100 frames a second and more, and a revocation must hold on every
-node, through pauses and partitions. A frame already costs one ledger call of 3 to 18 ms (`docs/ledger.md`).
+node, through pauses and partitions. A frame already costs one ledger call of 3 to 18 ms (`src/slicefarm/ledger/README.md`).
 
 ## Options
 

@@ -56,7 +56,7 @@ so the probes keep their connections again, as in every release.
 
 ## New kinds
 
-`unheard`, `foreign`, `bad_sector` and `flip_lines` come in a [sequel](../docs/checker.md#the-sequel), as does acting on `can_lose` and `ready`.
+`unheard`, `foreign`, `bad_sector` and `flip_lines` come in a [sequel](../checker/README.md#the-sequel), as does acting on `can_lose` and `ready`.
 A test pins the plans of seeds 0 to 199.
 
 | Option | Verdict |

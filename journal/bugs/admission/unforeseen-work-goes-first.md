@@ -6,7 +6,7 @@
 
 **Cause.** Everything was shared out in the queue's order, which was right only while every forecast held. Only a stall or a fast detector had it judged again.
 
-**Fix.** The leader watches the victim, since no list of causes would be complete. A few times a second it forecasts the queue as it stands, with no bad luck. A scan that would be late is [rescued](../../../docs/admission.md#when-a-forecast-fails) once its deadline is near. Work that no forecast sees at all still shows, as time that the victim has waited. Known causes matter only when two deadlines cannot both be kept: the scan that overran then loses.
+**Fix.** The leader watches the victim, since no list of causes would be complete. A few times a second it forecasts the queue as it stands, with no bad luck. A scan that would be late is [rescued](../../../docs/architecture.md#when-a-forecast-fails) once its deadline is near. Work that no forecast sees at all still shows, as time that the victim has waited. Known causes matter only when two deadlines cannot both be kept: the scan that overran then loses.
 
 **Options that lost.** They were reasoned about, and not built.
 

@@ -17,4 +17,4 @@ Seed 8, alone on those two cores, kept every promise. Its checker waited for abo
 **The cause** is the checker. The cluster answered every read of a client that had a core, while the checker's one event loop never rested. It starts requests at a fixed rate, and each
 timeout costs it another handshake. The second client sent no frames, so this does not show how quickly those would have been saved.
 
-**Nothing was changed**, in the product or in the checker's limits. [The manual](../../../docs/checker.md) asks for three cores a run.
+**Nothing was changed**, in the product or in the checker's limits. [The manual](../../../checker/README.md) asks for three cores a run.

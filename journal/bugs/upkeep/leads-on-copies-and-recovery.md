@@ -10,7 +10,7 @@ Models that tested 0.9.0 from outside left these without a script. *Read* means 
 | Each survey audits the scans that have no room for third copies | [Fixed](audits-repeat-while-a-rack-is-full.md) |
 | A store that is often restarted never scrubs its last scans | True. Each pass now has a random order (`tests/store/test_scrubbing.py`) |
 | With three racks, writes never fall back to the third | [Fixed](third-rack-stops-the-fallback.md) |
-| The races of cancelled series and shared machines never showed under faults | The checker [now draws them](../../../docs/checker.md#misplaced-copies) |
+| The races of cancelled series and shared machines never showed under faults | The checker [now draws them](../../../checker/README.md#misplaced-copies) |
 | A deletion is in doubt after a lost rack, or on two bad disks | Seeds 101 and 104 now pass. [Two old disks cannot be helped](deleted-scan-stays-on-two-old-disks.md) |
 | Slices from damaged scratch files are called lost, or a failed write reads back as older sums | Read. [Checksums in memory](../admission/damaged-scratch.md) stop both before a slice is made |
 | "Archiving is held up" after the restore of a partly archived series | It did not show, with a backup taken when one of four folders was archived. [A running series is no longer archived in part](../recovery/restored-series-called-unreachable.md) |

@@ -1,6 +1,6 @@
 # Two stores that reach no other store can hold a scan for minutes
 
-Found by a model testing the core from outside. Script: `store_cut_from_its_peers.py`. It is in 0.7.0 too. It breaks no promise, so it is a limit in [the manual](../../../docs/scheduling.md#which-store-is-used).
+Found by a model testing the core from outside. Script: `store_cut_from_its_peers.py`. It is in 0.7.0 too. It breaks no promise, so it is a limit in [the manual](../../../src/slicefarm/coordinator/README.md#scheduling).
 
 **How it showed.** Two of four stores lost all other stores just before a scan's last frames, but still reached the leader and the workers. Behind a link of 10 MB/s, tails were from 21 s to over 150.
 They were under 5 s when the same two lost every node, and under 7 s with one such store.

@@ -173,7 +173,7 @@ class ClusterConfig(
     people look at a few slices and move on, or if the link is shared. See journal/placement.md."""
     link_mb_s: Positive | None = None
     """What the link between the workers and the tier carries each way. It takes the place of the first probe, and real
-    traffic corrects it. It is no cap. See docs/admission.md#measuring."""
+    traffic corrects it. It is no cap. See docs/architecture.md#admission."""
     link_shared: bool = False
     """Whether the link's two directions share `link_mb_s`, so that admission adds up their traffic from the start. It
     is off because most links are duplex, and a probe finds the others. Turn it on with `link_mb_s` for such a link.
@@ -187,7 +187,7 @@ class ClusterConfig(
     See journal/task-and-chunk-sizes.md."""
     ledger_dead_after_s: Positive = 60.0
     """An etcd member that has been away for so long loses its vote, until it rejoins. See
-    docs/ledger.md#a-member-that-stays-away."""
+    docs/backup.md#what-the-ledger-survives."""
     stall_after_s: Positive = 15.0
     """A scan is stalled after so long without a frame, or after three of its frame intervals if that is longer."""
     repair_after_s: Positive = 600.0
@@ -198,7 +198,7 @@ class ClusterConfig(
     """A folder on the facility's file system that every store of the tier has mounted, or s3://BUCKET/PREFIX. See
     docs/archive.md."""
     s3_access: Text | None = None
-    """For an archive on S3, a file on those stores with the endpoint and the keys. See docs/s3.md."""
+    """For an archive on S3, a file on those stores with the endpoint and the keys. See docs/archive.md#on-s3."""
     archive_after_s: Positive | None = None
     """Ended scans are archived this long after they were accepted. By default, only when someone asks."""
     delete_after_s: Positive | None = None

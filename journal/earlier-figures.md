@@ -121,7 +121,7 @@ slices of 33² takes about a second. The command takes another 0.6 s to start.
 ## The engine
 
 These figures are from `python -m benchmarks.usable`, on AVX-512 cores of a virtual AMD EPYC that was two thirds busy. They are
-from before 0.5.0, so they leave out rounding and the [screening of frames](../docs/bad-frames.md#limits). With those, the large
+from before 0.5.0, so they leave out rounding and the [screening of frames](../docs/reruns.md#bad-frames-that-are-not-noticed). With those, the large
 slice takes about a tenth more CPU: 77 to 80 ms against 69 to 72, in three turns each on an overloaded machine. Sums run on one
 core. The search uses up to 8 threads, and its frames are already in memory.
 
@@ -147,7 +147,7 @@ acknowledgement. The live tail is that of `simulate --fps 300`, from when the la
 commands, starting Python included. A sweep has 11 centres. Every slice that is read is compared with `reconstruct`'s.
 
 The table gives seconds, at a load of about 65, before 0.5.0. The client then read one slice a request, whereas
-[`Client.volume`](../docs/client.md#the-whole-volume) and [`export`](../docs/export.md#speed) now read many. Shapes are angles x rows x columns.
+[`Client.volume`](../docs/client.md#the-whole-volume) and [`export`](../docs/performance.md) now read many. Shapes are angles x rows x columns.
 
 | | Tiny, 60 x 8 x 128 | Usual, 400 x 128 x 256 | Ten times, 800 x 320 x 512 | One row, 1,801 x 1 x 1,001 | Wide, 19 x 5 x 4,099 | Tall, 37 x 3,001 x 33 |
 |---|---|---|---|---|---|---|

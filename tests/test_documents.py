@@ -9,11 +9,17 @@ import typer
 from docs import generate
 from journal.bugs import index as bugs
 from slicefarm.cli import app
+from slicefarm.coordinator.core.health import alarms
 from slicefarm.model import config
 
 ROOT = Path(__file__).resolve().parents[1]
-PAGES = sorted(page for folder in ("", "docs/", "journal/**/", "experiments/") for page in ROOT.glob(f"{folder}*.md"))
-MANUAL = [ROOT / "README.md", ROOT / "CONTRIBUTING.md", *sorted((ROOT / "docs").glob("*.md"))]
+BESIDE_THE_CODE = sorted(
+    page for folder in ("src/slicefarm", "checker", "benchmarks") for page in (ROOT / folder).rglob("README.md")
+)
+MANUAL = [ROOT / "README.md", ROOT / "CONTRIBUTING.md", *sorted((ROOT / "docs").glob("*.md")), *BESIDE_THE_CODE]
+PAGES = sorted(
+    {*MANUAL, *(page for folder in ("", "journal/**/", "experiments/") for page in ROOT.glob(f"{folder}*.md"))}
+)
 CODE = ("src", "tests", "benchmarks", "checker", "experiments")
 
 
@@ -45,6 +51,29 @@ def test_every_link_has_its_file_and_heading():
 def test_an_index_lists_every_page(index, folder):
     listed = {target for target, _ in links(ROOT / index)}
     assert set((ROOT / folder).glob("*.md")) - listed - {ROOT / index} == set()
+
+
+def test_the_manual_leads_to_every_page_beside_the_code():
+    linked = {target for page in MANUAL for target, _ in links(page) if target != page}
+    assert set(BESIDE_THE_CODE) - linked == set()
+
+
+def test_the_code_names_only_pages_and_headings_that_exist():
+    sources = [file for folder in CODE for file in (ROOT / folder).rglob("*") if file.suffix in (".py", ".c", ".h")]
+    named = {found for file in sources for found in re.findall(r"\b(docs/[\w-]+\.md)#?([\w-]*)", file.read_text())}
+    assert len(named) > 10
+    broken = [
+        (page, anchor)
+        for page, anchor in named
+        if not (ROOT / page).exists() or (anchor and anchor not in anchors(ROOT / page))
+    ]
+    assert broken == []
+
+
+def test_the_page_on_health_has_every_alarm_and_warning():
+    rows = re.findall(r"^\|[^|]*\|([^|]*)\|([^|]*)\|$", (ROOT / "docs/health.md").read_text(), re.MULTILINE)
+    listed = [set(re.findall(r"`(\w+)`", " ".join(column))) for column in zip(*rows, strict=True)]
+    assert listed == [set(alarms._ALARMS), set(alarms._WARNINGS)]
 
 
 def test_the_index_of_bugs_is_current_and_lists_every_entry():

@@ -63,3 +63,77 @@ One message is still at odds with the manual. When every manifest is lost, the s
 
 The aim was a third fewer words. The changelog fell from 14,152 to about 5,200, but the documents as a whole only by about a tenth. Most of the
 rest is reference, with a limit or a format in nearly every sentence, and the commands and explanations that were missing took back what was cut.
+
+## Halving it for 0.11.0
+
+At 68b236d1 the README and `docs/` had 93,000 words on 49 pages, and the aim was 35,000. Rewording had given a tenth the time before. So this time each fact was sorted by who needs it:
+a user or operator keeps it in `docs/`, a maintainer gets it in a `README.md` beside the code, and what a message or the generated reference already says is left out.
+Models did the rewriting, and read each old page whole first. All counts are those of `wc -w`, which also counts a table's bars.
+
+**The aim is missed.** The manual now has 40,400 words without `performance.md`, of which 8,000 are generated. What is left over the aim is mostly limits, steps of recovery and the promises.
+
+### The operator's and developer's pages
+
+17 pages of 37,700 words became 11 of 16,300, against a plan of 12,850.
+
+| Was | Words | Is | Words | Beside the code |
+|---|---|---|---|---|
+| `running`, `deployment` | 4,107 | `deployment`, `upgrading` | 2,303 | The insides of `up` in `local/`, and the packs' format in `store/` |
+| `access` | 1,821 | `access` | 1,045 | What one group may hold of a node, in `net/` |
+| `health` | 2,023 | `health` | 788 | The warnings' thresholds, in `coordinator/` |
+| `retention`, `erasing` | 3,021 | `retention` | 1,190 | The rules of repair, evening out and manifests, in `coordinator/` |
+| `archive`, `s3` | 1,681 | `archive` | 989 | The layout, bundles and rules of ownership, in `archive/` |
+| `backup`, `ledger` | 4,933 | `backup` | 1,695 | Restarts, votes and marks, in `ledger/` |
+| `http` | 4,121 | `http`, with refusals from `admission` | 2,175 | The gate, and the Python client's own formats, in `store/` |
+| `architecture`, `scheduling`, `admission` | 8,013 | `architecture` | 2,598 | Thresholds, in `coordinator/`, `store/`, `worker/` and `net/` |
+| `promises` | 2,668 | `promises` | 3,106 | |
+| `glossary` | 483 | `glossary` | 415 | |
+| `checker` | 4,830 | | | All of it, as `checker/README.md` |
+
+**So not all of the fall is a saving.** The seven new pages beside the source have 8,000 words, and the checker's page only moved.
+
+The promises grew. Their aim of 2,000 words could be met only by rewording them, and each rewording risks narrowing one. So they keep their words, with other links.
+They gained the promises that only the checker's page had listed, and the limits that were spread over the pages on the ledger, the design and space.
+
+In `docs/`, a *mark* is now only the file `ledger-mark`. *Receipt* and *witness* are gone from there, but for the name of a file in `deploy/`. The code still has two meanings for each of those.
+
+| Dropped | Because |
+|---|---|
+| The tables of requests in `http` | `requests.md` is generated, and OpenAPI has the bodies |
+| What each of 37 alarms and warnings means, and what to do | Health prints both. The page keeps the codes, and a test compares them with the code's |
+| Half of the ledger's 16 messages, and what `up`, `leave`, `drain` and `rebuild` refuse | Each message names its cause and its remedy |
+| The metrics' labels, and the names of each worker's metrics | `/metrics` describes itself |
+| The CPU of TLS, of the ledger and of S3, and the times of small scans and of archiving | They were of earlier releases. Figures now stand once, in `performance.md` |
+
+The new pages were then read against the old ones, which brought back about twenty facts. One had been narrowed by shortening: "can be null if the leader died" allowed far more null tails than the old text.
+These were followed on one machine: `up`, tokens, expiry, usage, archiving, draining, a scan sent and read with curl, a deployment on three loopback addresses with etcd, and a restore from a backup.
+systemd, TLS, S3, a change of secret and the recovery from wrong disks were not tried again.
+
+`tests/test_documents.py` now also reads the pages beside the code, and checks the pages and headings that comments name.
+
+### The scientist's pages
+
+24 pages of 41,800 words became 14 of 14,300, against a plan of 11,900. What is over the plan is mostly limits, and the ways to lose frames or get wrong slices. Five READMEs beside the code have 16,400 words.
+Those are mostly the old tables and methods, moved as they were, so the whole is only about a quarter shorter.
+
+| Page | Took in | Moved beside the code |
+|---|---|---|
+| `shift.md`, new | `managing.md` | |
+| `files.md`, `file-formats.md` | `following.md`, `watching.md` | `sources/files/`: the rules for rare files, lists of angles, lost frames, retakes, and where optics and metadata are read |
+| `detectors.md` | `spool.md` | `bridges/`: tomoscan's variables, ignored triggers, unmarked series, borrowed flats, and each frame's fate |
+| `viewers.md` | `web.md`, `previews.md` | `web/`: sketches, the previews' shares, and the stores' cache |
+| `engine.md`, `reruns.md`, `report.md`, `steps.md` | `phase.md`, `bad-frames.md`, `largest-scans.md`, and the bounds of `sectors.md` | `engine/`: `methods.md`, the rest of `sectors.md`, the signs of bad frames, the doubts about a centre, and the tables of errors |
+| `export.md` | | `export/`: chunks, grey ranges and stacks |
+| `client.md`, `series.md` | The feed of events, and series from files | |
+
+The tutorial and `bluesky.md` stayed nearly as they were. These were dropped:
+
+- Tables of messages and their remedies, for the bridges' log and for refused angles. Each message names its own remedy.
+- Lists that the generated reference, `help(AsyncClient)` or `openapi.json` has: flags, the client's methods, a region's parameters, and the keys of `--json`.
+- The web page's keys and colours, which the page shows.
+- Times and rates, which belong in `performance.md`.
+- Small behaviour that costs a user nothing: how often a failing series is tried again, which settings a re-run of a sweep inherits, and the 5 s after which a request gets `trying_steps`.
+
+The commands of the shift, and of the pages on series, and most on re-runs and exports, were run against a local cluster, as were five of the Python examples. The bridges' commands and the web page were not.
+That found two faults. A sweep of `beam_hardening.2` advises a flag that does not exist. And the tutorial's test failed by chance: the page had a move of 28.3 um from an earlier release, the test allows 0.15, and the advice is now 28.449 to 28.452,
+which prints as 28.4 or 28.5. The page now has 28.5.

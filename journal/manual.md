@@ -137,3 +137,36 @@ The tutorial and `bluesky.md` stayed nearly as they were. These were dropped:
 The commands of the shift, and of the pages on series, and most on re-runs and exports, were run against a local cluster, as were five of the Python examples. The bridges' commands and the web page were not.
 That found two faults. A sweep of `beam_hardening.2` advises a flag that does not exist. And the tutorial's test failed by chance: the page had a move of 28.3 um from an earlier release, the test allows 0.15, and the advice is now 28.449 to 28.452,
 which prints as 28.4 or 28.5. The page now has 28.5.
+
+### A reading from outside
+
+A third model, which had written neither the code nor the pages, did a shift's work from the new pages alone. On `up`, with simulated files, the pin and the tooth, it ran about 70 commands:
+the whole tutorial, the shift, a watched folder, patterns, settings files, exports and tidying up. After reading the old pages it added a group's token, a cancelled scan, a series, a followed folder, a stack, the Python examples and the web page in Chromium.
+All of it worked. These five things were wrong or missing:
+
+| Page | The trouble |
+|---|---|
+| Tutorial | It showed `Rounding  by the noise` for the pin, which has one flat and so gets 1e-4. The test passed, because a later scan prints that line |
+| Shift | It kept the original from expiry, and so let the good re-run expire |
+| Shift | It did not say that `delete` takes no pattern, or that it also deletes a kept scan |
+| Shift | It did not explain the message for a name that is taken, which speaks of pixels |
+| Re-runs | A settings file had no example, and nothing said that a pattern also matches earlier re-runs |
+
+It then read the old pages against the new ones. `methods` and `checker` had only moved, and were compared sentence by sentence by a program, which also listed each name in backticks that had gone.
+The promises page had lost and narrowed nothing. In the others, about 50 places were mended:
+
+| Kind | About | The worst |
+|---|---|---|
+| Widened, or now wrong | 10 | "That costs only the tokens" had come to cover a ledger whose right disks are gone, which forgets its latest records. Sums on disk were promised for any scan, and not just half a turn. `begin-archive` was said to refuse a folder that it takes under `up` |
+| Lost | 25 | The way out of a suspected trial's disk that keeps the tokens. Leaving the original at its path when a cluster is copied. That a re-run's new window resets its stride. What `--like` leaves as it was. Where the spool is by default |
+| Riddles | 15 | The shares of a waiting group, the revoking of the operator's links, and the flats of a bridge's series |
+
+An export's JSON is no longer called *metadata*, which is the scan's. *Link* and *series* still have two meanings, as the commands and Dectris use them, and the glossary gives both. *Set aside* has three, and *step*, *window* and *trial* two or more.
+
+About 75 limits and timers in `docs/` were compared with the code's constants, and all agreed. One size beside the code was low: a bundle is closed at 128 MiB, and not 100 MB.
+Accuracies, measured sizes and the bridges' behaviour were not checked, and no recovery was tried.
+
+Three faults of the program were seen, none of them in a slice. A sweep of `beam_hardening.2` still advises a flag that does not exist. Rows 60 and 61 of the pin, taken alone, get the note that the sample is wider than the view, which it is not.
+And a re-run of a re-run whose original is deleted is told that the original's name "cannot be used again".
+
+The mending added more than the cuts saved, so the manual now has 41,000 words, or 38,100 without the tables' bars. No further cut was found that loses nothing and is worth over 100 words. The next 6,000 would have to be limits, steps of recovery or the generated reference.

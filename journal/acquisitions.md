@@ -87,6 +87,9 @@ So after a lost ledger, `rebuild` recorded them. It did not even know of the han
 The runs are written before the name is swapped, and an empty offer of the successor before the answer.
 The eight simulated cases in `tests/system/test_acquisitions.py` failed without this.
 
+A model that tested this from outside found one more way. A ledger that is restored from before the handover takes the earlier sender's frames again, and `rebuild` then added the successor's.
+It now counts the frames as a handover does, and leaves the scan to the earlier sender if any is new.
+
 ## Reading the file once more
 
 Naming a file after all its frames took 0.69 to 0.82 s a GB in memory, since HDF5 reads in one thread at a time. Large uncompressed frames are now read beside it, by eight threads.

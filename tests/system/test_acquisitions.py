@@ -103,6 +103,41 @@ def test_a_series_and_an_ended_scan_come_back_with_their_acquisition(tmp_path):
         assert farm.status(series)["acquisition"] == farm.status(ended)["acquisition"] == ACQUISITION
 
 
+OWN, OTHERS = np.random.default_rng(0).integers(1000, 2000, (2, 24, 2, 16), np.uint16)
+
+
+async def send(client, frames, indexes):
+    await asyncio.gather(*(client.put_frame("g/a", "projections", index, frames[index]) for index in indexes))
+
+
+async def handed_over(rig, first, heir, is_series):
+    """After 13 of its 25 frames. Returns a backup that has one."""
+    turning = {"angle_start_deg": 0, "angle_step_deg": 15, "max_projections": 24, "window": 12}
+    angles = turning if is_series else {"angles_deg": [7.5 * number for number in range(24)]}
+    settings = msgspec.convert({"rows": 2, "columns": 16, "center": 7.5, "flats": 1, "darks": 0} | angles, ScanSettings)
+    await first.open("g/a", settings, "first")
+    await first.put_frame("g/a", "flats", 0, OWN[0] + 1000)
+    backup = await back_up(rig, 1)
+    await send(first, OWN, range(12))
+    await heir.open("g/a", settings)
+    await heir.hand_over("g/a", "first", "heir", 13)
+    return backup
+
+
+@pytest.mark.parametrize("is_series", [False, True])
+@simulated()
+async def test_a_rebuild_adds_no_successors_frames_to_those_that_the_earlier_sender_has_sent_since_a_restore(is_series):
+    async with (rig := Rig(Layout(workers=1))).running(History()), rig.client() as first, rig.client() as heir:
+        backup = await handed_over(rig, first, heir, is_series)
+        await send(heir, OWN, range(12, 15))
+        lose_the_ledger(rig, backup, has_power=True)
+        rig.start()
+        await send(first, OTHERS, [20])
+        assert "another acquisition" in str((await heir.rebuild()).left)
+        status = await heir.status("g/a")
+        assert (status.saved_frames, status.acquisition) == (2, "first")
+
+
 @pytest.mark.parametrize("is_series", [False, True])
 @pytest.mark.parametrize("heir_sends", [0, 8])
 @pytest.mark.parametrize("is_restored", [False, True])
@@ -111,26 +146,13 @@ async def test_a_rebuild_records_no_frame_that_the_earlier_sender_sent_after_a_h
     is_restored, heir_sends, is_series
 ):
     """The stores have no receipts left, as after a million later frames."""
-    turning = {"angle_start_deg": 0, "angle_step_deg": 15, "max_projections": 24, "window": 12}
-    angles = turning if is_series else {"angles_deg": [7.5 * number for number in range(24)]}
-    settings = msgspec.convert({"rows": 2, "columns": 16, "center": 7.5, "flats": 1, "darks": 0} | angles, ScanSettings)
-    own, others = np.random.default_rng(0).integers(1000, 2000, (2, 24, 2, 16), np.uint16)
-
-    async def send(client, frames, indexes):
-        await asyncio.gather(*(client.put_frame("g/a", "projections", index, frames[index]) for index in indexes))
-
     async with (rig := Rig(Layout(workers=1))).running(History()), rig.client() as first, rig.client() as heir:
-        await first.open("g/a", settings, "first")
-        await first.put_frame("g/a", "flats", 0, own[0] + 1000)
-        backup = await back_up(rig, 1)
-        await send(first, own, range(12))
-        await heir.open("g/a", settings)
-        await heir.hand_over("g/a", "first", "heir", 13)
+        backup = await handed_over(rig, first, heir, is_series)
         for index in range(18, 24):
             with pytest.raises(Problem, match="another"):
-                await send(first, others, [index])
+                await send(first, OTHERS, [index])
         for index in range(12, 12 + heir_sends):
-            await send(heir, own, [index])
+            await send(heir, OWN, [index])
         lose_the_ledger(rig, backup if is_restored else None, has_power=True)
         for disk in rig.disks.values():
             (disk.root / "receipts").unlink(missing_ok=True)
@@ -138,5 +160,5 @@ async def test_a_rebuild_records_no_frame_that_the_earlier_sender_sent_after_a_h
         assert not (await heir.rebuild()).left
         status = await heir.status("g/a")
         assert (status.saved_frames, status.acquisition) == (13 + heir_sends, successor("first", "heir"))
-        await send(heir, own, range(12 + heir_sends, 24))
+        await send(heir, OWN, range(12 + heir_sends, 24))
         assert (await heir.wait("g/a")).state == "complete"

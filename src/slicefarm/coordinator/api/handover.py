@@ -5,21 +5,18 @@ query on the ledger's name first, which the next frame's claim wipes off.
 Before it answers, the stores have what a rebuild needs to leave out the earlier sender's later frames.
 """
 
-import re
 import secrets
 
 from aiohttp import web
 
 from slicefarm.blobs.sidecars import pack_sidecar
 from slicefarm.coordinator.api.requests import scan_of
-from slicefarm.coordinator.core.series.series import Series
-from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.term import Term
+from slicefarm.coordinator.upkeep.binding import saved_runs
 from slicefarm.coordinator.upkeep.rebuilder import catch_up
 from slicefarm.model.acquisitions import QUERY, Handover, bound_name, is_successor, successor
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.records import ScanKeys
-from slicefarm.model.scan import FrameKind
 from slicefarm.model.sidecars import Offer
 from slicefarm.net.server import json_response, read_json
 
@@ -40,22 +37,11 @@ async def hand_over(term: Term, request: web.Request) -> web.Response:
         if is_successor(asked.bound):
             raise Problem(409, "conflict", f"Scan {scan.name!r} has been handed over once, which is the most.")
         await swap(value, queried := asked.bound.encode() + QUERY + secrets.token_bytes(8))
-        await term.look_for_frames(scan)
-        if isinstance(scan, Series):
-            await term.series.learn_all_gaps(scan)
+        saved = await saved_runs(term, scan)
         if scan.saved_frames != asked.saved_frames:
             raise Problem(409, "conflict", f"{scan.name!r} has {scan.saved_frames} frames, not {asked.saved_frames}.")
-        await term.manifests.write_sidecar(scan, pack_sidecar("offers", Offer(asked.bound, {}, _saved_runs(scan))))
+        await term.manifests.write_sidecar(scan, pack_sidecar("offers", Offer(asked.bound, {}, saved)))
         await swap(queried, (bound := successor(asked.bound, asked.acquisition)).encode())
     term.farm.frames.bound(scan, bound)
     await term.manifests.write_sidecar(scan, pack_sidecar("offers", Offer(bound or "", {})))
     return json_response(await term.status(scan.name))
-
-
-def _saved_runs(scan: Stored) -> dict[FrameKind, list[tuple[int, int]]]:
-    runs = {kind: [run.span() for run in re.finditer(b"\0+", mask)] for kind, mask in scan.unsaved.masks.items()}
-    if isinstance(scan, Series):
-        tally, stop, runs["projections"] = scan.course.projections, 0, []
-        while (start := tally.next_done(stop)) < tally.limit:
-            runs["projections"].append((start, stop := tally.next_lacking(start)))
-    return runs

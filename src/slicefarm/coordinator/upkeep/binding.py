@@ -7,6 +7,8 @@ After a handover, a store that has not heard of it still writes the earlier send
 successor's frames have one, and the leader lists what was saved before.
 """
 
+import re
+import secrets
 from collections import defaultdict
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
@@ -18,9 +20,10 @@ from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.repair import sound_copies
 from slicefarm.coordinator.term import Term
-from slicefarm.model.acquisitions import bound_name, is_successor, later, latest
+from slicefarm.model.acquisitions import QUERY, bound_name, is_successor, later, latest
 from slicefarm.model.errors import unavailable
 from slicefarm.model.records import ScanKeys, blob_name
+from slicefarm.model.scan import FrameKind
 from slicefarm.model.segments import Door, frame_home
 from slicefarm.model.sidecars import Declaration, Offer, binding_receipt, receipt_of
 
@@ -60,21 +63,45 @@ async def bind_again(
         return None
     # With no rival, an offer may never have been answered. Its sender then knows no outcome, so either is right.
     name = min(candidates) if len(candidates := taken or latest(offered)) == 1 else None
-    if name and name != bound_name(in_ledger or b""):
+    inherited = defaultdict[str, list[range]](list)
+    for kind, runs in (each for offer in offers for each in offer.saved.items()):
+        inherited[kind] += [range(*run) for run in runs]
+
+    async def swap(old: bytes | None, new: bytes) -> None:
         door = Door(scan.course.end if isinstance(scan, Series) else None).encode()
-        expect, put = {keys.open: door, keys.acquisition: in_ledger}, {keys.acquisition: name.encode()}
-        if not (await term.ledger.transact(expect=expect, put=put)).succeeded:
+        expect = {keys.open: door, keys.acquisition: old}
+        if not (await term.ledger.transact(expect=expect, put={keys.acquisition: new})).succeeded:
             raise unavailable(f"{scan.name!r} has changed meanwhile.")
+
+    if name and name != (earlier := bound_name(in_ledger or b"")):
+        if earlier:  # The ledger is from before a handover, so it may have taken more of the earlier sender's frames.
+            await swap(in_ledger, in_ledger := earlier.encode() + QUERY + secrets.token_bytes(8))
+            for kind, runs in (await saved_runs(term, scan)).items():
+                if not all(
+                    any(it.start <= start and stop <= it.stop for it in inherited[kind]) for start, stop in runs
+                ):
+                    return None
+        await swap(in_ledger, name.encode())
     term.farm.frames.bound(scan, name)
     own = _receipts_of(scan, [offer for offer in offers if later(offer.acquisition, name) == name])
     # Two acquisitions may have the same flats and darks.
     strays = {blob for it, blob in _receipts_of(scan, offers).items() if it not in own and it not in receipts}
     if not (name and is_successor(name)):
         return Binding(strays)
-    inherited = defaultdict[str, list[range]](list)
-    for kind, runs in (each for offer in offers for each in offer.saved.items()):
-        inherited[kind] += [range(*run) for run in runs]
     return Binding(strays, inherited, _receipts_of(scan, [offer for offer in offers if offer.acquisition == name]))
+
+
+async def saved_runs(term: Term, scan: Stored) -> dict[FrameKind, list[tuple[int, int]]]:
+    """Where the runs of frames that the ledger has by now start and stop."""
+    await term.look_for_frames(scan)
+    if isinstance(scan, Series):
+        await term.series.learn_all_gaps(scan)
+    runs = {kind: [run.span() for run in re.finditer(b"\0+", mask)] for kind, mask in scan.unsaved.masks.items()}
+    if isinstance(scan, Series):
+        tally, stop, runs["projections"] = scan.course.projections, 0, []
+        while (start := tally.next_done(stop)) < tally.limit:
+            runs["projections"].append((start, stop := tally.next_lacking(start)))
+    return runs
 
 
 async def _find_receipts(term: Term, scan: Stored, offers: Collection[Offer]) -> set[bytes]:

@@ -64,7 +64,21 @@ And few long transfers make a full link look under 80% used, so every scan gets 
 | Until the first round, a window only for each worker's first scan | 30.6, 31.4 |
 | The last two together | 23.7, 25.0 |
 
-**It is open.** Without spare transfers, one stuck worker would stop every later scan. They should be limited, and charged to the scans ahead.
+Without spare transfers, one stuck worker would stop every later scan. So they stay, and two things changed:
+
+- **Workers keep their windows** until a new leader has had its first round. A window for each worker's first scan would still open the link to a worker that has only later ones.
+- **Each scan that is let through is charged** one transfer on each of its workers, against what the link has lately left unused. Before, the room for one transfer on each worker let all scans through, whose many transfers then kept the link looking idle.
+
+`experiments/link_leaks.py` has the story in the simulator: 80 slices, and twelve later scans of three. One of those passes by the rule, and costs about 0.8 s.
+
+| The large scan's tail, s | Alone | Before | Kept windows | With the charge too |
+|---|---|---|---|---|
+| A takeover, simulated | 19.0 to 19.1 | 29.5, in one seed | 19.7 to 20.3, in twelve runs | AFTER |
+| A takeover, with real processes on crowded cores | 19.7 | 27.1, 26.7, 26.1 | | 20.2, 20.1, 21.0 |
+| All stores paused for 3 s, simulated, in two seeds | 21.5, 22.5 | | 28.3, 29.2 | 22.7, **25.4** |
+
+**What is left:** a pause of all stores looks just like room, so later scans can still take about as long of the link as it lasted.
+At a tenth of that link, with slices that go ten to a request, a request took 2 s and later scans cost 10 s with no fault at all. SMALL
 
 ## The leader's time
 

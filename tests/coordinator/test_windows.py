@@ -2,7 +2,9 @@
 
 import pytest
 
+from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages.workers import WINDOW_S, Usage
+from slicefarm.worker.conveyor import Conveyor
 from tests.coordinator.stage import Stage, settings
 
 BUDGET_MB = WINDOW_S * 100
@@ -64,3 +66,36 @@ def test_a_link_that_is_full_of_long_transfers_is_not_taken_for_an_empty_one():
         assert stage.farm.fleet.windows_of(second).returning == 0
     stage.wait(crossing_s)
     assert stage.farm.fleet.windows_of(second).returning > 0, "By now the first one's are known to be stuck."
+
+
+def test_a_new_leader_does_not_open_the_link_to_all_scans_at_once():
+    stage, conveyor = Stage(workers=1, link_mb_s=100), Conveyor(WorkerSettings())
+    first, later = (stage.accept(f"g/{number}", settings(columns=256, angles=1000)) for number in range(2))
+    held = [(task, 0) for task in stage.tasks("w0")]
+
+    def windows_after(ticks, waiting):
+        for tick in range(ticks):
+            stage.workers["w0"] = {"waiting_bytes": waiting, "usage": Usage(returned_bytes=tick * 10**7)}
+            stage.report("w0", held)
+            stage.stores_report()
+            stage.tick(0.1)
+        conveyor.orders_received(stage.report("w0", held))
+        return [conveyor.scans[scan.id].windows.returning for scan in (first, later)]
+
+    before = windows_after(20, dict.fromkeys([first.id, later.id], (0, 1e9)))
+    stage.settle()
+    stage.fail_over()
+    assert windows_after(0, {}) == before == [pytest.approx(BUDGET_MB * 1e6), 0]
+    assert windows_after(10, {later.id: (0, 1e9)})[1] == pytest.approx(BUDGET_MB * 1e6)
+
+
+def test_a_pause_of_the_link_lets_through_no_more_than_it_could_have_carried():
+    stage = Stage(workers=1, link_mb_s=3)
+    first, *later = (stage.accept(f"g/{n}", settings(4, 512, 16, deadline_s=600)) for n in range(9))
+    slice_bytes = first.work.slice_bytes
+    stage.workers["w0"] = {"waiting_bytes": {scan.id: (0, 4 * slice_bytes) for scan in (first, *later)}}
+    for tick in range(1, 50):
+        stage.wait(0.1)
+        opened = [stage.farm.fleet.windows_of(scan).returning > 0 for scan in later]
+        assert sum(opened) * slice_bytes <= 3e6 * (tick + 1) / 10 and opened == sorted(opened, reverse=True)
+    assert all(opened), "By now the first one's are known to be stuck."

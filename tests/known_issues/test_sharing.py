@@ -52,19 +52,6 @@ def test_later_scans_that_fill_some_workers_memory_leave_an_earlier_ones_rows_ev
 
 
 @open_bug
-def test_a_new_leader_does_not_open_the_link_to_all_scans_at_once():
-    stage = Stage(workers=1, link_mb_s=100)
-    for number in range(2):
-        stage.accept(f"g/{number}", settings(columns=256, angles=1000))
-    held = [(task, 0) for task in stage.tasks("w0")]
-    stage.settle()
-    stage.fail_over()
-    first, later = stage.report("w0", held).scans
-    with the_bug():
-        assert later.windows.returning < first.windows.returning
-
-
-@open_bug
 def test_a_first_scan_is_refused_if_the_network_will_leave_the_stores_too_little_cpu():
     fresh, tried = Stage(workers=8, store_speed=1), Stage(workers=8, store_speed=1)
     flood, left = settings(rows=8, columns=64, angles=90_000, fps=10_000), tried.farm.fleet.store_cores()[0] / 3

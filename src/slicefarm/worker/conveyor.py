@@ -390,11 +390,8 @@ class Conveyor(Generic[Pixels]):
         scan.cursor, scan.to_preview, scan.spills = news.cursor, dict(news.to_preview), scan.spills or news.spills
         goes_on = scan.to_search and scan.settings.center is None and scan.can_be_searched  # As under a new leader.
         scan.to_search = news.to_search or goes_on
-        scan.from_archive, scan.windows, scan.stand_ins = (
-            news.from_archive,
-            news.windows,
-            news.stand_ins or scan.stand_ins,
-        )
+        scan.from_archive, scan.stand_ins = news.from_archive, news.stand_ins or scan.stand_ins
+        scan.windows = scan.windows if news.keeps_windows else news.windows
         scan.sketching_bytes_per_s, scan.group = news.sketching_bytes_per_s, news.group
         scan.published, scan.awaited = set(news.published), {*news.awaited, *scan.awaited_earlier}
         return scan

@@ -232,6 +232,8 @@ class Fleet:
         self.usual_pause_s = 0.0
         self.windows: dict[str, Windows] = {}
         """By the scan's id."""
+        self.has_windows = False
+        """This leader has shared out the link."""
         self.own_windows: dict[tuple[str, str], Windows] = {}
         """By a live scan's id and a worker's boot, where they keep a team together."""
         self.meters = Meters(config)

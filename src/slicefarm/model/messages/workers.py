@@ -197,6 +197,8 @@ class ScanNews(msgspec.Struct, frozen=True):
     """It is not in the ledger yet, and may have been found from such frames."""
     group: str = ""
     """Whose usage it is."""
+    keeps_windows: bool = False
+    """A new leader has yet to share out the link, so any that the worker has still hold."""
 
 
 class WorkerOrders(msgspec.Struct, frozen=True):

@@ -171,6 +171,7 @@ class Leasing:
             queued = queued_volumes(queue, self._fleet)
             self._judge_leases([scan for scan in queue if scan not in queued])
         before, self._fleet.windows = self._fleet.windows, {}
+        self._fleet.has_windows = True
         with self._notes.surviving("scheduling"):
             keep_room_for_sectors(queue, reserved := reserved_in(self._catalog), self._fleet)
             reserved_bytes = reserved.running_bytes + reserved.stalled_bytes

@@ -108,6 +108,7 @@ def _news(worker: Worker, scan: Scan, tasks: list[Task], begun: set[Task], fleet
         spills=scan.spills,
         from_archive=scan.reads_archive,
         windows=fleet.windows_of(scan, worker),
+        keeps_windows=not fleet.has_windows,
         parts=scan.parts.to_resume((row for task in tasks if task not in begun for row in task.rows), fleet.stores),
         engine=version_in(scan.header.engine),
         pending=list(scan.pending.frames.items()) if tasks or _searches(worker, scan) else [],

@@ -37,36 +37,44 @@ _LEAST_CHUNK_ANGLES = 16
 class Slack:
     """What each direction could lately have carried, beyond the transfers that have ended.
 
-    A transfer counts only when it ends. So a link is known to have room only once that is more than can be under way.
+    A transfer counts only when it ends. So a link is known to have room only once that is more than can be under way,
+    and each scan that is let through for that room adds to what can be.
     """
 
     def __init__(self) -> None:
         self._bytes, self._at_s = [0.0, 0.0], 0.0
 
-    def has_room(self, scans: Sequence[Scan], fleet: Fleet) -> list[bool]:
-        elapsed_s, self._at_s = fleet.now_s - self._at_s, fleet.now_s
-        ways = zip(fleet.transfer_rates(), fleet.meters.link_flows(lately=True), _one_each(scans, fleet), strict=True)
-        has_room = []
-        for way, (rate, flow, under_way_bytes) in enumerate(ways):
+    def room_bytes(self, under_way: Sequence[float], most: Sequence[float], fleet: Fleet) -> list[float]:
+        """Beyond `under_way`, and negative if there is none. It saves up for the `most` that could be let through."""
+        elapsed_s, self._at_s, room_bytes = fleet.now_s - self._at_s, fleet.now_s, []
+        for way, (rate, flow) in enumerate(zip(fleet.transfer_rates(), fleet.meters.link_flows(True), strict=True)):
             spare_bytes = self._bytes[way] + elapsed_s * (FULL * rate - flow) if rate < math.inf else 0
-            self._bytes[way] = min(max(0, spare_bytes), under_way_bytes)
-            has_room.append(flow < FULL * rate and self._bytes[way] >= under_way_bytes)
-        return has_room
+            is_full = flow >= FULL * rate
+            self._bytes[way] = min(max(0, spare_bytes), under_way[way] + (0 if is_full else most[way]))
+            room_bytes.append(-1 if is_full else self._bytes[way] - under_way[way])
+        return room_bytes
 
 
-def _one_each(scans: Sequence[Scan], fleet: Fleet) -> tuple[float, float]:
-    """The bytes of one transfer on each worker that has any, each way. However small its window, it may have that."""
-    by_id, fetching, returning = {scan.id: scan.work for scan in scans}, 0.0, 0.0
+def _one_each(scans: Sequence[Scan], fleet: Fleet) -> tuple[list[float], list[defaultdict[str, float]]]:
+    """Each way, the bytes of one transfer on each worker that has any, and of one for each scan on each of its workers.
+
+    However small its window, a worker may have that.
+    """
+    by_id, in_all = {scan.id: scan.work for scan in scans}, [0.0, 0.0]
+    by_scan = [defaultdict[str, float](float) for _ in in_all]
     for worker in (worker for worker in fleet.healthy_workers() if worker.report.behind_link):
-        chunk_bytes = slice_bytes = 0.0
+        chunks, slices = dict[str, float](), dict[str, float]()
         for task, lease in worker.leases.items():
             sizes = worker.report.waiting_bytes.get(task.scan_id, (0, 0))
             if any(sizes) and (work := by_id.get(task.scan_id)):
                 band_bytes = work.band_bytes(len(lease.rows)) / FRAME_PACKING
-                chunk_bytes = max(chunk_bytes, min(sizes[0], _LEAST_CHUNK_ANGLES * band_bytes))
-                slice_bytes = max(slice_bytes, min(sizes[1], work.slice_bytes))
-        fetching, returning = fetching + chunk_bytes, returning + slice_bytes
-    return (fetching + returning, fetching + returning) if fleet.meters.link_is_shared else (fetching, returning)
+                chunks[task.scan_id] = max(chunks.get(task.scan_id, 0), min(sizes[0], _LEAST_CHUNK_ANGLES * band_bytes))
+                slices[task.scan_id] = min(sizes[1], work.slice_bytes)
+        for way, own in enumerate([chunks, slices] if chunks else []):
+            in_all[way] += max(own.values())
+            for scan_id, size_bytes in own.items():
+                by_scan[way][scan_id] += size_bytes
+    return in_all, by_scan
 
 
 def _keeping_together(scan: Scan, held: list[tuple[Worker, Lease]], usual: Windows) -> Iterator[tuple[str, Windows]]:
@@ -101,7 +109,11 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack, reserved_by
         for scan_id, sizes in worker.report.waiting_bytes.items():
             for way, size_bytes in enumerate(sizes):
                 waiting[scan_id, way].append(min(size_bytes, most_bytes))
-    rates, has_room = fleet.transfer_rates(), slack.has_room(scans, fleet)
+    rates, (under_way, one_more) = fleet.transfer_rates(), _one_each(scans, fleet)
+    most = [math.fsum(each.values()) for each in one_more]
+    if fleet.meters.link_is_shared:
+        under_way, most = [sum(under_way)] * 2, [sum(most)] * 2
+    room_bytes = slack.room_bytes(under_way, most, fleet)
     left_bytes = [WINDOW_S * rate for rate in rates]
     unheard_bytes = HEARTBEAT_S * rates[0]
     """Fetched since the workers reported. If that still counted, the link would idle before each next scan."""
@@ -111,7 +123,8 @@ def grant_windows(scans: Sequence[Scan], fleet: Fleet, slack: Slack, reserved_by
         sizes, budget = waiting[scan.id, way], 0 if fleet.meters.link_is_shared else way
         # A team's sums end together, and the first few to say so must not set the window of all.
         workers = (not way and sum(map(bool, sizes))) or len(sizes) or 1
-        granted = max(left_bytes[budget] / workers, float(has_room[way]))
+        if (granted := left_bytes[budget] / workers) < 1 and room_bytes[budget] >= 0:
+            granted, room_bytes[budget] = 1.0, room_bytes[budget] - one_more[way][scan.id]
         needed_bytes = math.fsum(sizes)
         if not (way or scan.unsaved) and max(sizes, default=0) < WINDOW_S * CORE_BYTES_PER_S:
             needed_bytes, unheard_bytes = max(0, needed_bytes - unheard_bytes), max(0, unheard_bytes - needed_bytes)

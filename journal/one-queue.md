@@ -73,12 +73,12 @@ Without spare transfers, one stuck worker would stop every later scan. So they s
 
 | The large scan's tail, s | Alone | Before | Kept windows | With the charge too |
 |---|---|---|---|---|
-| A takeover, simulated | 19.0 to 19.1 | 29.5, in one seed | 19.7 to 20.3, in twelve runs | AFTER |
+| A takeover, simulated | 19.0 to 19.1 | 29.5, in one seed | 19.7 to 20.3, in twelve runs | 19.7 to 19.8, in six |
 | A takeover, with real processes on crowded cores | 19.7 | 27.1, 26.7, 26.1 | | 20.2, 20.1, 21.0 |
 | All stores paused for 3 s, simulated, in two seeds | 21.5, 22.5 | | 28.3, 29.2 | 22.7, **25.4** |
 
 **What is left:** a pause of all stores looks just like room, so later scans can still take about as long of the link as it lasted.
-At a tenth of that link, with slices that go ten to a request, a request took 2 s and later scans cost 10 s with no fault at all. SMALL
+At a tenth of that link, with slices that go ten to a request, a request took 2 s and later scans cost 10 s with no fault at all.
 
 ## The leader's time
 

@@ -109,13 +109,14 @@ def test_a_one_way_cut_drops_only_that_direction_until_it_is_mended(privately):
         network = Bridge(["left", "right"])
         LISTEN = '''
         import select, socket
-        s = socket.socket(type=socket.SOCK_DGRAM); s.bind(("", 9)); print(flush=True)
+        s = socket.socket(type=socket.SOCK_DGRAM); s.bind(("", 9)); print(flush=True); input()
         print(bool(select.select([s], [], [], 1.5)[0]))'''
         def arrives(sender, receiver):
-            ear = subprocess.Popen([*network.enter(receiver), sys.executable, "-c", LISTEN], stdout=subprocess.PIPE)
+            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+            ear = subprocess.Popen([*network.enter(receiver), sys.executable, "-c", LISTEN], **pipes)
             ear.stdout.readline()
             subprocess.run([*network.enter(sender), "bash", "-c", f"echo >/dev/udp/{network.address(receiver)}/9"])
-            return ear.communicate()[0].decode()
+            return ear.communicate(b"sent")[0].decode()
         network.cut("one", [("left", "right")])
         print(arrives("left", "right"), arrives("right", "left"))
         network.mend("one")

@@ -1,4 +1,5 @@
 import errno
+import gc
 import mmap
 
 import psutil
@@ -27,6 +28,7 @@ def test_sums_start_at_zero_and_never_share_memory(steps, reserve_bytes):
 
 
 def test_memory_is_used_again_and_does_not_pile_up():
+    gc.collect()  # Or what earlier tests have left could go meanwhile.
     memory, before = SumsMemory(), psutil.Process().memory_info().rss
     for count in (4, 1, 8, 2, 1):
         held = [memory.zeros(25_000_000 // count) for _ in range(count)]

@@ -16,6 +16,12 @@ from slicefarm.net.server import decode
 from tests.net.listener import Listener
 
 
+@pytest.fixture(autouse=True)
+def _patient_kernel(monkeypatch):
+    """Its timer goes by the real clock, and would end a full connection whenever this process is held up."""
+    monkeypatch.setattr("slicefarm.net.rpc._UNACKNOWLEDGED_MS", 60_000)
+
+
 class Echo:
     """Answers `/now` at once, and `/held` once `release` is set."""
 

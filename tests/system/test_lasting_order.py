@@ -59,11 +59,19 @@ def test_a_running_series_has_the_same_publications_without_any_worker(tmp_path,
 
 
 def test_a_half_published_scan_goes_on_after_its_last_publication(tmp_path):
-    scan = random_scan(rows=256, columns=64, angles=90)
-    with test_tombstones.running(folder := tmp_path / "farm", stores=2, workers=2) as farm:
-        farm.open(scan)
+    def shared_scan():
+        """A worker that is late at the declaration gets no rows."""
+        farm.open(scan := random_scan(rows=256, columns=64, angles=90))
         farm.send(scan, scan.slots[:-1])
-        eventually(lambda: all(worker["leased_rows"] for worker in farm.workers().values()))
+        eventually(lambda: farm.total("leased_rows") >= scan.rows)
+        if all(worker["leased_rows"] for worker in farm.workers().values()):
+            return scan
+        farm.ask("DELETE", scan_path(scan.name))
+        eventually(lambda: not farm.total("leased_rows"))
+        return None
+
+    with test_tombstones.running(folder := tmp_path / "farm", stores=2, workers=2) as farm:
+        scan = eventually(shared_scan)
         farm.signal("worker-0", signal.SIGSTOP)
         farm.send(scan, scan.slots[-1:])
         eventually(lambda: farm.publications(scan))

@@ -2,7 +2,7 @@
 
 ## The problem
 
-In [the quarter scan](../docs/performance.md), acknowledgements should take 0.1 s at p99, and one reader should have the volume 3 s after the last frame. These took turns on 32 Zen 3 cores of a noisy host:
+In [the quarter scan](earlier-figures.md#a-quarter-scan-on-one-machine-with-090), acknowledgements should take 0.1 s at p99, and one reader should have the volume 3 s after the last frame. These took turns on 32 Zen 3 cores of a noisy host:
 
 | | ebd5ab56 | 74086924 |
 |---|---|---|

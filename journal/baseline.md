@@ -8,7 +8,7 @@ already staged and computed during the scan, with the float back-projection. It 
 
 ## Full size, on separate machines
 
-`python -m benchmarks.machines` under `tier`, in turn with the current code: the figures are in `docs/performance.md`.
+`python -m benchmarks.machines` under `tier`, in turn with the current code: the figures are with [those of the early releases](full-size-before-0.5.md).
 The first version was already at the link's floor for this case, and later work could shorten it by only 0.4 s on quick machines: 24.2, 24.2 and
 23.9 s against 23.5, 23.8 and 23.6. On slow ones it falls behind, and repeats up to 93% of its work. The gains
 since are in acknowledgements, the first look, CPU, the cold tail and faults. A single early run, on four-core workers, had
@@ -34,4 +34,4 @@ The baseline's kernel took 0.62 core-seconds a Kestrel slice alone on one AVX-51
 ## From outside, against 0.9.0
 
 The benchmarks no longer run in that checkout, since they import too much of the package. `experiments/any_release.py` needs only the command and HTTP, so it times any version.
-[The manual](../docs/performance.md#against-earlier-releases-scaled) has its figures: 29 s for b05c6ae, 4.6 for 0.8.0 and 1.2 for 0.9.0.
+[The earlier figures](earlier-figures.md#090-against-earlier-releases-scaled) have its figures: 29 s for b05c6ae, 4.6 for 0.8.0 and 1.2 for 0.9.0.

@@ -30,7 +30,7 @@ Failures on 84abf284, which was to have been the release, had these causes.
 
 ## What the fixes cost
 
-[The quarter scan](../docs/performance.md#a-quarter-scan-on-one-machine) ran three times in turn with a298c45c, on 32 virtual cores. Every slice was right.
+[The quarter scan](earlier-figures.md#a-quarter-scan-on-one-machine-with-090) ran three times in turn with a298c45c, on 32 virtual cores. Every slice was right.
 
 | Commit | Tail, s | The nodes' core-seconds |
 |---|---|---|
@@ -54,7 +54,7 @@ With three coordinators again, and once stores also saved marks for etcd and rec
 Tails and CPU differ more between runs than between versions. Recording a frame takes about 65 ms longer, probably for those syncs. In the last two runs of each, the sender's backlog rose from 290 and 233 frames to 398 and 369.
 The data was in memory, so a real disk's syncs come on top.
 
-[The scaled ordinary scan](../docs/performance.md) and the quarter scan then ran in turn on two late commits.
+[The scaled ordinary scan](earlier-figures.md#090-against-earlier-releases-scaled) and the quarter scan then ran in turn on two late commits.
 
 | In turn | Scaled ordinary scan's tail, s | Quarter scan's tail, s | Recording a frame, ms |
 |---|---|---|---|

@@ -50,7 +50,7 @@ On that processor only TLS and gathering stand clear of the noise. On four Zen 5
 One size at a time on eight of the Zen 3 cores, 0.8.0 took 8.0 to 9.4, 13.1 to 14.3 and 21.2 to 23.7, and the result 6.7 to 7.1, 6.6 to 7.4 and 12.1 to 12.7.
 With 100 large frames a second, the p99 of acknowledgements fell from between 307 and 632 ms to between 100 and 111. With 40 it rose from between 89 and 129 to between 130 and 141, for a reason that was not found. Gathering doubled it for 1 MB.
 
-**No size has met its target.** No quiet Zen 5 was at hand. [Performance](../docs/performance.md#from-a-sender-to-the-workers) has the acknowledgements.
+**No size has met its target.** No quiet Zen 5 was at hand. [The figures of 0.9.0](earlier-figures.md#from-a-sender-to-the-workers-with-090) have the acknowledgements.
 
 ### The codec
 
@@ -227,7 +227,7 @@ In the machine's first run, writing took 52, since the host had to supply each p
 | Scrubbing passes over growing scans | Taken out again. Scrubbing still took 6% of a run, and a pass must read every copy |
 
 **Convoys** undid the loss for small plain requests. The front gathers requests whose heads differ only in the frame's number, and hands them to the guard and the handler as one request of several frames.
-So no check is written twice, as it would be in a native front. If that request is refused, each is handled alone. [Performance](../docs/performance.md#from-a-sender-to-the-workers) has three turns with 0.8.0.
+So no check is written twice, as it would be in a native front. If that request is refused, each is handled alone. [The figures of 0.9.0](earlier-figures.md#reading-small-requests-and-rest-with-090) have three turns with 0.8.0.
 The gain there is larger than on four cores, where the senders and the worker took half of the CPU. At first a convoy was also a batch. That halved the median wait, but made over twice as many batches and saved no CPU.
 
 These ran once each on 32 quiet Zen 3 cores:

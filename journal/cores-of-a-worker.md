@@ -15,7 +15,7 @@ These profiles are of one worker with five cores and 128 rows, by `perf` and `py
 | Every core built the same plan and schedules, in 17,000 calls to numpy. All else for 16 ordinary rows takes 12,000 | Not timed | One builds, and the others wait | |
 | Forty tasks woke at each piece of news | Not timed | One loop starts every stage's steps | |
 
-A cluster's first scan then took 171 ms a slice there. [Performance](../docs/performance.md#a-quarter-scan-on-one-machine) has the figures from a quiet machine.
+A cluster's first scan then took 171 ms a slice there. [The quarter scan of 0.9.0](earlier-figures.md#a-quarter-scan-on-one-machine-with-090) has the figures from a quiet machine.
 
 Jobs with margins, the exact pass, and jobs too short to give every core 16 rows still use the team.
 
@@ -58,7 +58,7 @@ The long native calls alone took a plain scan's waiting from 26 s to 12. But the
 | Uneven counts | A spare fork for each core, with only as many at work as there are cores | Six bundles on five forks take two rounds |
 | A fork's death | The worker dies of the same signal, so the witness and the leader need no new rule | Restarting it needs a judge of whom to blame |
 
-With forks and the release's other changes, [the quarter scan](../docs/performance.md#a-quarter-scan-on-one-machine) has tails of 7.4, 2.2 and 3.2 s, in turn with 10.5, 5.2 and 7.6 for 0.8.0. Its sums now end within 0.9 s of the last saved frame.
+With forks and the release's other changes, [the quarter scan](earlier-figures.md#a-quarter-scan-on-one-machine-with-090) has tails of 7.4, 2.2 and 3.2 s, in turn with 10.5, 5.2 and 7.6 for 0.8.0. Its sums now end within 0.9 s of the last saved frame.
 It was not run against a2399b4d again. **The reader is now the limit.** It had the volume 5 to 6 s after the tail, and in two runs its awaited slice 1 and 2 s after that was stored. I did not trace why.
 
 A shorter switch interval showed no gain. One event loop still moves all of a worker's bytes, at about 20 ms for a Kestrel slice. So one worker can take about 1,500 rows of that scan, however many cores it has.

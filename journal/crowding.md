@@ -54,4 +54,4 @@ and also last in one run each of 0.5.0 and 0.6.0. It got no backup. That takes a
 by the forecast end of a worker's returns. The 5.1 to 5.3 s of the runs above is what we get when no machine is slow.
 
 With workers capped at 1 GUPS, four beamlines were done in 81.3, 80.8 and 91.0 s, against an ideal of 67.1. We have not found what differed in the last.
-The leader still uses 0.4 of a core on 256 workers, and acknowledgements take over a second at p99. [Performance](../docs/performance.md) has the current figures.
+The leader still uses 0.4 of a core on 256 workers, and acknowledgements take over a second at p99. [The earlier figures](earlier-figures.md#four-beamlines-on-256-workers) have every run.

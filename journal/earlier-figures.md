@@ -147,7 +147,7 @@ acknowledgement. The live tail is that of `simulate --fps 300`, from when the la
 commands, starting Python included. A sweep has 11 centres. Every slice that is read is compared with `reconstruct`'s.
 
 The table gives seconds, at a load of about 65, before 0.5.0. The client then read one slice a request, whereas
-[`Client.volume`](../docs/client.md#the-whole-volume) and [`export`](../docs/performance.md) now read many. Shapes are angles x rows x columns.
+[`Client.volume`](../docs/client.md#the-whole-volume) and [`export`](../docs/export.md) now read many. Shapes are angles x rows x columns.
 
 | | Tiny, 60 x 8 x 128 | Usual, 400 x 128 x 256 | Ten times, 800 x 320 x 512 | One row, 1,801 x 1 x 1,001 | Wide, 19 x 5 x 4,099 | Tall, 37 x 3,001 x 33 |
 |---|---|---|---|---|---|---|
@@ -465,4 +465,307 @@ python -m benchmarks.ingest --fps 5000 --seconds 6
 | A killed store | +3 s | +0.5 s | Met |
 | A killed leader | +3 s | +1.3 s | Met |
 | A leader paused for 10 s | +3 s | +3.1 s | Missed narrowly |
-| Small frames, one to a request, on three stores of four cores | 20,000 a second | [14,400 to 16,600](../docs/performance.md#from-a-sender-to-the-workers) of 20,000 offered, in 0.9.0 | Missed |
+| Small frames, one to a request, on three stores of four cores | 20,000 a second | 14,400 to 16,600 of 20,000 offered, in 0.9.0 | Missed |
+
+## The Kestrel scan on 64 workers, with 0.9.0
+
+The manual gave this section and the following ones until 0.11.0. It defines [the scans and the times](../docs/performance.md), and bold figures miss the targets of their day.
+[The fixes of 0.10.0](bugs-of-0.9.md#what-the-fixes-cost) came after these runs.
+
+The workers are behind a link of 1 GB/s, and the axis is 20 columns off the middle. The two releases took three turns on [the same machines](#the-machines-of-090).
+
+| | Target | Plain: 0.8.0 | 0.9.0 | Ordinary: 0.8.0 | 0.9.0 |
+|---|---|---|---|---|---|
+| Tail, s | 2; 3 if ordinary | 6.1, 5.8, 5.6 | **3.1**, 1.8, **2.2** | 12.9, 12.4, 12.5 | 2.5, 2.8, 2.7 |
+| First look, s | 0.7 | 1.6, 1.9, 1.2 | **1.3, 1.3, 1.1** | 3.9, 3.3, 3.1 | **1.6, 1.7, 1.6** |
+| Acknowledgements at p99, s | | 1.0, 1.0, 0.9 | 1.3, 0.8, 0.8 | 1.0, 0.9, 0.9 | 0.8, 0.7, 0.7 |
+| Core-seconds of all nodes | | 1,044, 1,026, 1,028 | 758, 708, 709 | 1,407, 1,359, 1,377 | 764, 748, 758 |
+
+Workers take about 430 of an ordinary scan's core-seconds, and stores 280. They fetch 16.1 GB and return 12.4. As whole pixels the slices would be 8.4 GB, so
+sectors take half as much link and disk again. Saving the last frame takes about 0.6 s of each tail. Give a detector a buffer of 250 frames.
+
+The following are one run each, and all the scans are ordinary. A fault hits every node on one machine, 0.05 s before the last frame is due. The slow worker starts 3 s before.
+
+| Case | Target, s | Tail, s | First look, s |
+|---|---|---|---|
+| A full turn | 6 | 4.3 | 1.8 |
+| 1,500 angles of 1,400 x 2,448 | 6 | 4.4 | 2.9 |
+| Phase retrieval, with margins of 20 rows | 6 | **6.6** | 3.4 |
+| Four interlaced passes | 6 | **9.5** | 3.8 |
+| A worker killed; paused; ten times slower | 5 | 3.8; 3.7; 3.8 | 1.6; 1.8; 1.8 |
+| A store killed; paused | 5 | 3.1; 3.9 | 1.5; 1.8 |
+| The leader and its ledger member killed; paused | 5 | 4.6; 4.5 | 3.1; 3.0 |
+| Four scans 35 s apart, with 16 readers, who waited **1.8 s** at p99 (target 0.5) | 3 | **4.9, 3.5, 4.7, 3.2** | 1.6 to 2.4 |
+| A re-run, from the request | 18 | **21.1** | |
+
+![Each worker's fetching, computing and returning, in an earlier run of the ordinary scan](timeline.png)
+
+### Dask beside 0.9.0
+
+Dask ran the same engine, stores and rounding on the same machines, and staged frames during the scan ([how](../experiments/README.md#dask)). It was given the ordinary scan's centre.
+In one run, its tail was 15.2 s and its first look 6.2 s, and the nodes took 1,037 core-seconds. So slicefarm has under a fifth of its tail, and **three quarters** of its CPU, against a target of half.
+
+### The machines of 0.9.0
+
+| Role | Machines | Cores each |
+|---|---|---|
+| Workers | 64 | 2 |
+| Stores, syncing to virtual disks | 32 | 2 |
+| An etcd 3.4 member and a coordinator | 3 | 2 |
+| Senders | 8 | 4 |
+| Observer and reader | 1 | 8 |
+
+They are virtual machines on shared hosts, with 4 GiB a core, and their speeds differ by a factor of two. Their traffic goes through tunnels, which use more of their cores
+than the nodes do. The core-seconds leave that out. The network caps all traffic between the workers and the rest at 8,000 Mbit/s each way, and leaks a few percent.
+
+Every run starts a new cluster with TLS, and its frames have new photon noise. Afterwards every slice is recomputed and compared with its published digest, and at least
+one in sixteen is read back. None differed. The runs are of commit 0cba8444.
+
+To run 0.8.0 with `--ordinary`, copy `benchmarks/workload.py` into its checkout.
+0.9.0 did not run at full size with `tolerance` 0, the placement `nodes`, all flats last, one reader of the whole volume, a backlog, or several beamlines.
+
+## 0.9.0 against earlier releases, scaled
+
+```sh
+PYTHONPATH=../shared python experiments/any_release.py plain
+```
+
+This sends a plain scan of 900 x 160 x 640 by HTTP, in 30 s. The link and six workers are capped, so that it takes 84% of the one and 64% of the others, as the Kestrel scan would.
+Each older version took three turns with 0.9.0 on a quiet machine, and every slice was right.
+
+| Version | Its tail, s | That of 0.9.0 |
+|---|---|---|
+| b05c6ae, the first that did the job | 29.2, 29.0, 29.4 | 1.14, 1.13, 1.13 |
+| 0.8.0 | 4.4, 4.6, 4.7 | 1.18, 1.13, 1.24 |
+
+## A quarter scan on one machine, with 0.9.0
+
+```sh
+python -m benchmarks.tail --data-in /dev/shm --rows 512 --columns 2048 --angles 3000 --fps 400 --memory-gb 14 --workers 4 \
+    --worker-cores 5 --worker-memory-mb 8000 --stores 4 --coordinators 3 --tls --deadline-s 600 --read-volume
+```
+
+This sends a quarter of the Kestrel scan's rows at its full data rate, to a new cluster with its data in memory. Here and below, the machine has 32 virtual AMD EPYC cores without AVX-512,
+and runs nothing else. Its host has other tenants. Every slice that was checked was right.
+
+| In turn | Target | 0.8.0 | 0.9.0 |
+|---|---|---|---|
+| Core-seconds of all nodes | 90 | 454, 284, 283 | **197, 196, 166** |
+| A worker's CPU for a slice, ms | 110 | 404, 280, 279 | **227, 229, 192** |
+| Acknowledgements at p99, s | 0.1 | 9.9, 1.1, 1.1 | **0.9, 0.7, 0.6** |
+| Tail, s | | 16.9, 5.2, 4.9 | 3.3, 2.9, 2.3 |
+| First look, for a client that also reads the volume, s | | 10.6, 1.4, 0.9 | 1.9, 1.3, 1.1 |
+| In hand, s | 3 | 19.8, 8.2, 7.3 | **5.8, 5.6, 4.7** |
+
+The host was very busy in the first run of 0.8.0. That release's benchmark also holds up its own reader, by about 0.5 s. The machine barely keeps up: in two runs of 0.9.0, the sender's backlog grew by up to 0.4 s.
+
+## The whole scan on one machine, with 0.9.0
+
+```sh
+python -m benchmarks.tail --data-in /dev/shm --rows 2048 --columns 2048 --angles 3000 --ordinary --off-middle 20 --memory-gb 27 --free-frames \
+    --node-cores 24 --workers 4 --worker-cores 6 --worker-memory-mb 20000 --stores 4 --coordinators 3 --tls --deadline-s 600 --check-one-in 32
+```
+
+The scan is ordinary, all nodes share 24 cores, and the data is in memory. Allow about 100 GB for the data and the nodes together.
+
+| | Target | Three runs |
+|---|---|---|
+| Tail, s | 6 | **9.1, 8.3, 8.7** |
+| First look, s | | 2.5, 2.9, 2.3 |
+| Acknowledgements at p99, s | | 1.0, 0.7, 0.7 |
+| Core-seconds of all nodes | | 747, 724, 723 |
+
+In two of the runs, the sender's backlog was still growing at the end, at under 90 frames. No machine with AVX-512 was tried.
+
+## From a sender to the workers, with 0.9.0
+
+`python -m benchmarks.data_path` sends one scan to three stores with TLS, and fetches and unpacks all its rows as workers do. It counts every process, with the kernel's time.
+These are three runs on ten cores, with every write synced to a virtual disk. The three sizes ran side by side.
+
+| Frames | Flags | Target | Core-seconds a GB | Acknowledgements at p99, ms |
+|---|---|---|---|---|
+| 8 MB, 40 a second | | 3.5 | **6.3, 5.8, 6.9** | 62 to 70 |
+| 1 MB, 256 a second | `--rows 512 --columns 1024 --fps 256 --chunk 64` | 5 | **7.0, 6.2, 6.9** | 71 to 86 |
+| 100 kB, 1,024 a second | `--rows 96 --columns 512 --band 16 --chunk 256 --fps 1024` | 8 | **11.9, 11.3, 13.2** | 73 to 93 |
+
+## Reading, small requests and rest, with 0.9.0
+
+These are ranges over three turns. Run each as `python -m benchmarks.NAME`.
+
+| | Benchmark | Target | 0.8.0 | 0.9.0 |
+|---|---|---|---|---|
+| One reader, MB/s | `volume --rows 256 --angles 600 --cores 6 --repeats 2 --data-in /dev/shm` | 3,500 | 1,560 to 1,900 | **2,080 to 2,750** |
+| An export to HDF5, MB/s | `export --shapes large --only 'HDF5, command' --cores 6 --tls --repeats 1 --data-in /dev/shm` | 2,000 | 1,284 to 1,303 | **1,250 to 1,333** |
+| Packed frames of 10 kB a second, one in each request, on 16 cores | `ingest --scans 4 --fps 3500 --seconds 3 --workers 4 --stores 2 --way packed,expect` | | 6,090 to 7,880 | 6,320 to 8,430 |
+| Plain ones, each on a new connection | The same with `--way close` | | 7,110 to 9,360 | 5,660 to 7,520 |
+
+A store takes up to two fifths fewer small frames a second than in 0.8.0 if each opens a connection of its own. Keep connections open, or send several in a request.
+
+At rest, a cluster with three stores, three workers and etcd uses **0.26 to 0.40** of a core, against a target of 0.25.
+
+## Repair, with 0.9.0
+
+`python -m benchmarks.repair --events gone` kills one store, drains it, and waits until all audits are done. The data is in memory, TLS is off, and `tc` caps the links. These are one run each, the first on three cores of a busy machine.
+
+| Data | Cap | MB/s |
+|---|---|---|
+| Frames of 0.5 MB and their slices, on four stores (`--rows 256 --columns 1024 --angles 800`) | 1 Gbit/s in all | 120, or 96% of the link |
+| Frames of 16 kB, on four stores (`--angles 16000`) | 1 Gbit/s in all | 98, or 79% |
+| Frames of 131 kB, on 6 stores; on 18 | 200 Mbit/s into each | **64; 111**, or about a half; a quarter |
+
+The target is 70%. For the last row, add `--stores N --store-cores 1 --rows 64 --columns 1024 --angles 500 --bin 4 --link-mbit 200`, with twice as many `--scans` as stores, and run it under `unshare --net`.
+On a faster link the CPU sets the limit. The stores need 6 to 11 core-seconds a GB, and the leader's core would be full at about 20,000 frames a second.
+
+## Towards 10 GB/s, with 0.9.0
+
+**10 GB/s has not been reached.** A quarter of it was offered to [the machines of the Kestrel runs](#the-machines-of-090), with no cap on the link, and they fell behind. More machines were not tried.
+
+```sh
+python -m benchmarks.machines.suite ... --cases fast-series --racks 4 --rows 1408 --angles 2000 \
+    --series='--rows 256 --columns 2016 --fps 1865 --seconds 20 --window 1500 --stride 6000 --batch 1 --checked 3 --senders 2'
+```
+
+That is 50 GB in 20 s: a series of 1.93 GB/s beside a scan of 0.58. These are one run each, by the leader's log. To lose a rack half way, add `--fault kill --victim rack --fault-at-s -10`.
+
+| Seconds | No fault | The leader's rack killed |
+|---|---|---|
+| From its acceptance until the series was complete; the scan | 27; 33 | 38; 47 |
+| Of those, after the last frame was saved | 1.4; 5.6 | 8.4; 9.9 |
+
+So the cluster saved about **2 GB/s**. Bare sockets carry 3.6 GB/s from those senders to those stores (`python -m benchmarks.machines.probe`).
+In [an earlier run](ten-gigabytes.md), the stores' machines had no idle core, and the network's tunnels took two thirds of their time.
+Admission learns of that cost only from traffic, so it may accept more than the stores can save in time.
+
+On one machine, 0.9.0 ended a run of `benchmarks.facility` as it was then, which stood for 2.4 GB/s on about 100 busy workers. No scan was late and all slices were right, with a worst tail of 4.4 s before the loss of a rack and **16.5** after it.
+
+## Series, with 0.9.0
+
+These are from `python -m benchmarks.series` on a virtual machine with 32 AMD EPYC cores and no AVX-512, with three etcd members, no TLS, and data in memory.
+Unless stated, frames have 16 columns, and a volume has 16 projections. A random sample of volumes was compared with the engine's own digests, and all were right.
+
+| Series | Cores | Result |
+|---|---|---|
+| Five minutes at 200 volumes of 8 rows a second, with the leader killed once | 12 | Tails of 0.09 s at the median, 2.5 s at p99 and 3.2 s at worst. The takeover took 2.0 s. From the first quarter on, the leader held 234 to 257 MB, and the ledger 8 to 9 MB |
+| 18 s at 275 such volumes a second, with a worker, a store or the leader killed | 16 | The worst tails were 1.2, 0.8 and 2.0 s. The takeover took 1.5 s |
+| 20 s at 200 volumes a second, each of 12 rows, 96 columns and 120 projections, on 12 workers and six stores | 32 | Tails of 0.5 s at the median and 1.0 s at p99. The leader used 0.73 of a core |
+| 63,000 frames of 2 rows a second for 8 s, onto 20 stores | 32 | 61,200 a second were saved, with the ledger on 1.5 cores |
+| 28,000 slices a second for 8 s, in volumes of 2,048 rows, on 20 workers | 32 | 14,500, 12,900 and 7,800 a second were made in three runs. The last had a busy host |
+| Frames of 500 x 1,000 at 1 kHz for 10 s, with a window of 300 and a stride of 900, on six workers and six stores | 32 | The worst tails of three runs were 5.5, 6.8 and 18 s, the last on a busy host. The best made 880 frames and 410 slices a second. The stores were the limit |
+
+The others are one run each.
+
+## Viewers, with 0.9.0
+
+```sh
+python -m benchmarks.viewers --repeats 1 --store-cores 8 --data-in /dev/shm
+```
+
+This is one run for a volume of 2048 cubed. Four stores with TLS, the workers and the viewers shared a virtual machine of 32 cores without AVX-512, and the data was in memory. Each viewer held itself to 1 Gbit/s.
+
+| Seconds | By `region` | By zarr-python |
+|---|---|---|
+| Three cuts of 256 pixels through all of it, as the first look | | 4.0 |
+| A vertical cut at full resolution, as the first look | 3.8 | |
+| From 20 s after the first look, a window of 1,024 x 1,024 in any plane | 0.07 to 0.10 | 1.4 to 1.8 |
+| A block of 256 cubed | 0.7 | 0.9 |
+| A window, for 16 viewers beside a live scan: median; p99 | 0.2; 0.5 | 3.5; 8.5 |
+| A block, likewise | 1.1; 2.2 | 1.9; 5.3 |
+
+Two of the 16 looked at another volume, which nobody had opened before. The live scan had 256 rows at 200 frames a second, and its tail was 0.9 s with or without the viewers.
+More stores serve a crowd better, but do not speed up one viewer on the same cores.
+
+## The largest scans, with 0.9.0
+
+```sh
+python -m benchmarks.limits --rows 2 --columns 16384 --angles 3000
+```
+
+This takes one scan through each interface, and checks that the answers have the pixels of `reconstruct`. Add `--page` for the web page, and `--keeping` for repair and archiving.
+
+Each column is one run, with the whole cluster on four cores without AVX-512. A command's time includes about a second to start.
+
+| Rows x columns x projections | 16 x 512 x 500 | Ten times the rows | The projections | The columns, so 100 times the voxels | 2 x 16,384 x 3,000 | 1 x 9,360 x 4,000, as a half acquisition |
+|---|---|---|---|---|---|---|
+| `reconstruct`: seconds; GB | 1.6; 0.14 | 3.2; 0.37 | 2.6; 0.27 | 5.9; 1.6 | 9.6; 6.3 | 5.8; 3.9 |
+| `submit`, seconds | 2.5 | 4.1 | 3.9 | 7.2 | 12.8 | 8.8 |
+| A streamed scan's tail; its worker's largest process, GB | 0.3; 0.25 | 1.0; 0.28 | 0.5; 0.31 | 1.6; 2.4 | 5.9; 6.3 | 5.0; 4.2 |
+| One slice by plain HTTP, seconds | Under 0.1 | Under 0.1 | 0.1 | 0.9 | 7.9 | 4.4 |
+| The first vertical cut, seconds | 0.1 | 0.3 | 0.1 | 1.8 | 6.7 | 2.0 |
+| An export to HDF5: seconds; GB | 1.5; 0.11 | 1.6; 0.11 | 1.3; 0.11 | 3.8; 1.8 | 8.9; 2.9 | 4.8; 1.5 |
+
+All the while, another client kept resending a small scan's frame and reading its slice. That never took over 0.3 s.
+The two widest slices are 0.6% off the phantom's true values, as means of blocks that no edge crosses.
+
+These runs had three cores of a busy machine with AVX-512:
+
+| Seconds | 2 x 16,384 x 3,000 | That half acquisition | 16,384 x 32 x 60 | 2 x 512 x 100,000 |
+|---|---|---|---|---|
+| `reconstruct` | 21 | 13 | 10 | 9 |
+| The tail | 9 | 8 | 16 | 5 |
+| The first vertical cut | 7 | 5 | 5 | 0.8 |
+| An export to HDF5 | 14 | 8 | 11 | 1.3 |
+| The repair of a lost disk | 7 | 7 | 14 | 8 |
+| Archiving to a folder | 46 | 55 | 47 | 610, beside other work |
+
+Either bridge takes 100,000 tiny projections at about 1,300 a second, on one core and in under 150 MB: `python -m benchmarks.bridges --side 32 --rows 2 --frames 100000 --stores 2`.
+A folder of 100,000 TIFFs takes `reconstruct` about 75 core-seconds and 0.6 GB, if they are tiny.
+
+A slice of 16,384 pixels a side is 1.07 GB, and is unpacked only whole. These are the peaks for a scan of two such slices:
+
+| Process | GB | When |
+|---|---|---|
+| A worker | 6.3 to 8.5 | While it sums both rows and makes a preview. It had `memory_mb = 12000` |
+| A store | 3 to 4.2 | While it unpacks a slice, as for plain HTTP or the page |
+| | 5 to 5.8 | During a repair |
+| Its viewing process | 3.8 | For the first region or Zarr chunk |
+| `export` | 3.1 | In any format |
+| `reconstruct` | 6.3 | With four rows or more, it took 11 GB on two cores |
+
+A bridge took 1.8 GB (Dectris) or 2.9 GB (pvAccess) for frames of 16,384 x 16,384 that came every three seconds.
+
+## The CPU of sectors, with 0.9.0
+
+`python -m benchmarks.sectors times --tolerance 1e-4` gives the CPU for one slice of 3,000 projections and 2,048 columns, in a task of 16 rows. Such a slice
+is stored in 6.2 MB. That is about 1.45 times as much as a re-run's. These are ms on a quiet machine with 32 virtual AMD EPYC cores and no
+AVX-512: one run alone, and the worst of three with `--processes 28`. A newer EPYC with AVX-512 took about a quarter less than the first.
+
+| Scan | During the scan | After its last frame | Reading |
+|---|---|---|---|
+| Plain | 86; 126 | 18; 26 | 16; 22 |
+| With all three corrections | 88; 127 | 43; 68 | 22; 36 |
+
+The last row is that of `fourier-8`.
+
+A row that a reader is waiting for is corrected ahead of the others. A task of a single row takes about three times as long for each slice to add. Uneven or very few angles, bad projections, `sharp`, and phase
+retrieval with closing flats take two to four times as long after the last frame.
+
+Early in the work on 0.11.0, such a slice took 2.9 MB without a tolerance.
+
+## Following a file, with 0.10.0
+
+`python -m benchmarks.following --data-in /dev/shm` writes 3,000 projections of 32 x 512 at 100 a second, and times the tail from the last write until every slice is final.
+These are three runs of each, with the writer, `submit` and the whole cluster on three cores of a busy machine. All gave the same slices.
+
+| The frames came | Tail, s |
+|---|---|
+| As a stream | 0.28, 0.28, 0.25 |
+| From an SWMR file | 4.18, 3.98, 4.02 |
+| From a folder of TIFFs | 5.63, 6.14, 6.58 |
+
+A file's tail includes its 2 s of rest, and reading all of it once more. Larger frames have not been timed.
+
+## Single figures from other pages
+
+| Release | What | Figure |
+|---|---|---|
+| 0.4.0 | Screening for bad frames | About 2.5% of the engine's time for 3,000 projections of 2,048 columns. For 360 of 256 columns, 0.2 of 1.1 ms a slice, half of it for the flats |
+| 0.7.0 | Several compute-bound beamlines at once | [A third longer than the ideal](#four-beamlines-on-256-workers) |
+| 0.7.0 or before | Archiving small frames to a folder on one virtual disk | About 20 s for 3,000, and up to seven minutes for 100,000 |
+| 0.9.0 | A re-run from S3 | Five to seven times the stores' CPU of one from their own disks |
+| 0.9.0 | TLS over loopback, by `python -m experiments.tls_options` | About 0.3 core-seconds for each GB sent, and 0.2 for each GB received |
+| 0.9.0 | Three etcd members on four cores | About 0.2 cores in an idle cluster, and 0.6 at 400 frames a second. With their data in RAM, a write took 8 ms and a read 5 ms |
+| 0.9.0 | An export of 256 slices of 2048 x 2048 to HDF5, with TLS and six cores without AVX-512 | 1,300 MB/s |
+| 0.9.0 | The overview of frames of 384 x 1024, with a whole cluster on five busy cores | Whole 1 to 3 s after the last frame with running sums, and up to 6 s without. The aim is 2 s |
+| Early in the work on 0.11.0 | `python -m benchmarks.small_scans --gups 0.25`, on three capped workers | Four scans of 0.35 s of work were each final in under 0.7 s, and the large one lost 1.3 s |
+
+Where a page did not name the release, it is the one that was under way when the figure was written down.

@@ -49,7 +49,7 @@ A worker that had to lag by three windows before it gained one gave 6.2, 6.6 and
 | With four passes the link idled for 1.6 s | The early window shuts when the sums end, and the first correction took 2.1 s | Sectors use what last parts leave of their window. The tail went from 6.3 to 5.9 s |
 
 The first four together took that scan's tail from 2.1 to 1.7 s, and its first look from 1.65 to 1.2, though the second run also had even shares and twice the rate. They were not timed apart.
-With [forks](cores-of-a-worker.md#threads-against-processes) and a quicker engine, [an eighth of the scan](../docs/performance.md#an-eighth-of-the-kestrel-scan) went like this on a quiet machine, on its median worker:
+With [forks](cores-of-a-worker.md#threads-against-processes) and a quicker engine, [an eighth of the scan](../benchmarks/README.md#the-tail-on-one-machine) went like this on a quiet machine, on its median worker:
 
 | Heard | Fetched | Centre | Added | The awaited slice stored; read | All stored | Tail |
 |---|---|---|---|---|---|---|

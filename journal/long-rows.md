@@ -28,7 +28,7 @@ Each line is the same 24 simulated runs.
 | All three | 0 | 261 | 5,217 | 16% of rows are fetched again |
 
 Taking leases back added nothing to the other two, and makes more work out of waiting. It was dropped. With the link at 400%, the chosen code was late in none of
-12 runs. Three of the failing cases are now tests. They were also the cases on which the change was chosen, so [the shift](../docs/performance.md) uses other seeds.
+12 runs. Three of the failing cases are now tests. They were also the cases on which the change was chosen, so [the shift](../benchmarks/README.md#a-mixed-shift) uses other seeds.
 
 ## Wrong guesses
 

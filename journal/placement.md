@@ -37,7 +37,7 @@ tail, for as long as the workers' disks last. Under `tier` the tails of one run 
 in order would give about 25, 33, 41 and 50; the likely cause of the rest is that later scans' fetches compete with an
 earlier scan's returns. These scans asked for a deadline of an hour, and admission counts each direction by itself.
 
-`docs/performance.md` has the full-size tails, with synced disks. There the one reading process was slower than either
+[The runs before 0.5.0](full-size-before-0.5.md) have the full-size tails, with synced disks. There the one reading process was slower than either
 placement, so the whole volume, like the shared link, is compared only at the scale above.
 
 ## Choice

@@ -1,7 +1,7 @@
 # How re-runs, found centres and reuse fit the coordinator
 
 Users reconstruct one set of frames several times, often do not know the centre, and reuse flats. The coordinator knew
-one recipe for each scan, fixed at acceptance. These choices were made on paper; the figures are in `docs/performance.md`.
+one recipe for each scan, fixed at acceptance. These choices were made on paper; the figures are with [those of the interfaces](earlier-figures.md#the-three-interfaces).
 
 ## A re-run is a scan
 

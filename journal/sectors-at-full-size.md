@@ -69,7 +69,7 @@ Keeping the old slack of one second gave 43 tasks, which would have filled 98% o
 The manual's headline figures are for this layout, and one machine has twice given the wrong answer for it. **What are the release's tails on 64 workers, in turn with 0.8.0, and did the changes above mend the long ones?**
 That takes three turns for the plain and the ordinary scan, and one run for each other kind and fault, for Dask, and for [the quarter of 10 GB/s](ten-gigabytes.md).
 
-[The manual](../docs/performance.md#the-kestrel-scan-on-64-workers) has the answers. The ordinary scan and every fault meet their targets.
+[The figures of 0.9.0](earlier-figures.md#the-kestrel-scan-on-64-workers-with-090) have the answers. The ordinary scan and every fault meet their targets.
 
 | Tail, s | 7c4e5f63 | 0cba8444 | The change that was aimed at it |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # The runs behind the figures of 0.6.0
 
-[The shift](../docs/performance.md) and [the crowd](earlier-figures.md#a-crowd-of-workers-on-060) judge these against the targets. Each line is one run, and none is left out.
+[The shift](earlier-figures.md#the-shift-on-070) and [the crowd](earlier-figures.md#a-crowd-of-workers-on-060) judge these against the targets. Each line is one run, and none is left out.
 Each commit had a fresh, quiet virtual machine of 32 AMD EPYC cores. Seeds 21 and 22 had not been used before. Times are in seconds.
 There was time for breadth or for repeats, and breadth was chosen, since a case that is never run can hide a collapse. One did.
 So the spread between runs is unknown, and 0.5.0 did not run in turn.

@@ -33,6 +33,6 @@ Each volume was cut over all 64 workers, and third copies were made while the st
 ## With those faults mended
 
 The same quarter ran on 0cba8444, once as it is and once with the leader's rack killed half way. The observer's records of both runs were lost, so only the coordinators' logs remain, and it is not known whether the slices were right.
-[The manual](../docs/scale.md#towards-10-gbs) has their times. From its acceptance, the series was complete after 27 s in place of 36, and without a fault there was no backup in place of 132. With the lost rack there were 173.
+[The figures of 0.9.0](earlier-figures.md#towards-10-gbs-with-090) have their times. From its acceptance, the series was complete after 27 s in place of 36, and without a fault there was no backup in place of 132. With the lost rack there were 173.
 
 The frames still took longer than their 20 s. So four times the machines were not tried: the next step is more cores for each store.

@@ -52,7 +52,7 @@ Levels leave out an odd last voxel. Then the mean of 2 x 2 x 2 of the level befo
 
 ## On a cluster
 
-`benchmarks.viewers` ran twice at full size, as [the manual](../docs/performance.md) describes. The hosts differed, and the first was noisy. Four things changed in between: holders take turns, a coarse look takes no new memory,
+`benchmarks.viewers` ran twice at full size, as [the figures of 0.9.0](earlier-figures.md#viewers-with-090) describe. The hosts differed, and the first was noisy. Four things changed in between: holders take turns, a coarse look takes no new memory,
 stores had 16 threads in place of 8, and the viewers' own processes were niced. So none of these has a gain of its own.
 
 | Seconds | Target | First run | Second | On demand, keeping one layer |

@@ -1,7 +1,7 @@
 """Runs a shift of mixed traffic on a cluster of this machine, and compares every tail with an ideal schedule's.
 
 The seed decides the traffic. One resource is then capped, so that the traffic is --load times what it can carry.
-Every slice is checked. docs/shift.md says how to measure another release.
+Every slice is checked. benchmarks/README.md says how to measure another release.
 """
 
 import contextlib

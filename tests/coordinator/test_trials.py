@@ -34,6 +34,15 @@ def test_rows_go_to_the_workers_that_agree_with_most_others():
     assert [trial.id for trial in stage.report("w0", []).trials] == [scan.header.engine]
 
 
+def test_a_new_leader_s_very_first_orders_name_the_steps_of_running_scans():
+    """A worker ends the processes of all other steps, also in the middle of a call."""
+    answer(stage := Stage(), found(), found())
+    stage.save(scan := stage.accept("g/a", ASKED))
+    stage.land_writes()
+    stage.fail_over()
+    assert [trial.id for trial in stage.report("w0", []).trials] == [scan.header.engine]
+
+
 def test_a_worker_that_gives_no_answer_is_not_waited_for_long():
     answer(stage := Stage(), found(), None)
     with pytest.raises(Problem, match="trying"):

@@ -227,6 +227,7 @@ class Farm:
                 scan.arrival.began_s = self.fleet.now_s - max(0, unix_s - accepted_at)
             scan.is_off_course = isinstance(scan, Series) and scan.awaits_frames  # A late flat may have come meanwhile.
         self.tails.took_over()
+        self._trials.time_passed()  # Workers end the steps that their orders do not name.
         self.enrolling.entries_seen(self.fleet.members.nodes)
         for scan in {each for active in self.catalog.active() for each in (active, *active.sources)}:
             self.segments.scan_loaded(scan)

@@ -332,6 +332,16 @@ def test_a_burst_of_reruns_that_pass_a_backlog_forecasts_it_only_once(monkeypatc
     assert stage.farm.catalog.active() == urgent + backlog and len(forecasts) < 2 * 100 + 50
 
 
+def test_a_short_scan_passes_many_slow_detectors_with_few_forecasts(monkeypatch):
+    stage = Stage(workers=3)
+    slow = [stage.accept(f"h/{n}", settings(rows=1, columns=16, angles=4, fps=0.002)) for n in range(100)]
+    stage.wait(3)
+    forecasts, then = [], Forecast.then
+    monkeypatch.setattr(Forecast, "then", lambda *arguments: forecasts.append(1) or then(*arguments))
+    short = stage.accept("g/short", settings(rows=20, columns=64, angles=60, fps=30))
+    assert stage.farm.catalog.active() == [short, *slow] and len(forecasts) < 3 * 100 + 50
+
+
 def test_a_backlog_with_deadlines_is_not_passed():
     stage = Stage(workers=3)
     source = with_source(stage)

@@ -112,7 +112,27 @@ class Queueing:
         """A short cut for long queues, which needs no forecast of the two in either order."""
         if self._keeps_place_before(at):
             return not any(late_s > 0 for late_s in self._late_s(self._queue[: at + 2]))
-        return self._scan.has_deadline and self._has_time_for_all(self._others[at])
+        if not self._scan.has_deadline:
+            return False
+        other = self._others[at]
+        return self._has_time_for_all(other) or (self._ends_long_before(other) and not self._starves(at))
+
+    def _ends_long_before(self, other: Queued) -> bool:
+        """It would end, and all the queue's work could be done, several times over before that one's last frame."""
+        if isinstance(other, Series) or not other.has_deadline or other.delayed_s > DELAY_S:
+            return False
+        spare_s = min(outlook.demand(other).acquiring_s for outlook in (self._likely, *self._worst)) / _FAR_SLOWER
+        return self._alone_s(self._scan) < spare_s and self._end_and_all_work_s < spare_s  # The first is cheap.
+
+    @functools.cached_property
+    def _worst(self) -> tuple[Outlook, Outlook]:
+        return self._outlook("bad_data"), self._outlook("same_worker")
+
+    @functools.cached_property
+    def _end_and_all_work_s(self) -> float:
+        scans, worst = [*self._others, self._scan], self._worst
+        end_s = max(self._likely.forecasts(scans)[-1].finish_s, worst[0].forecasts([self._scan])[-1].finish_s)
+        return end_s + max(sum(float(outlook.demand(scan).work_s.sum()) for scan in scans) for outlook in worst)
 
     def _has_time_for_all(self, scan: Queued) -> bool:
         """It has no deadline, and would be in time even if the scans ran one by one, and far more slowly."""

@@ -58,6 +58,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [short-job-refused-beside-a-slow-scan](admission/short-job-refused-beside-a-slow-scan.md): A short job was refused beside a slow scan that filled the memory
 - [short-memory-makes-a-rush-late](admission/short-memory-makes-a-rush-late.md): A rush onto workers that are short of memory can be late
 - [short-scan-of-a-pin-refused](admission/short-scan-of-a-pin-refused.md): A short scan of a thin pin was refused for its angles
+- [slow-detectors-make-admission-slow](admission/slow-detectors-make-admission-slow.md): Beside many slow detectors, each acceptance held up the leader
 - [slow-retake-completes-mixed](admission/slow-retake-completes-mixed.md): A slow retake completed a mixture, and a mixture's verdict got lost
 - [slow-scan-locks-idle-cluster](admission/slow-scan-locks-idle-cluster.md): A slow scan made an idle cluster refuse others
 - [slow-uplinks-have-no-pace](admission/slow-uplinks-have-no-pace.md): Workers whose slices took very long were not backed up
@@ -69,6 +70,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [stragglers-never-backed-up](admission/stragglers-never-backed-up.md): Some stragglers were never backed up
 - [tail-across-clocks](admission/tail-across-clocks.md): A tail that spans a takeover is off by the difference of two wall clocks
 - [tail-is-null-after-a-partition](admission/tail-is-null-after-a-partition.md): A tail was null after a partition and a takeover
+- [takeover-kills-steps](admission/takeover-kills-steps.md): A takeover killed the processes of running steps
 - [two-drafts-in-one-room](admission/two-drafts-in-one-room.md): Two drafts could get the same room in a pack
 - [two-promises-were-narrowed](admission/two-promises-were-narrowed.md): Two promises on overload had been narrowed
 - [uneven-shares-after-a-late-frame](admission/uneven-shares-after-a-late-frame.md): Uneven shares made a scan late when a frame came last

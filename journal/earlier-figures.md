@@ -647,7 +647,6 @@ Unless stated, frames have 16 columns, and a volume has 16 projections. A random
 |---|---|---|
 | Five minutes at 200 volumes of 8 rows a second, with the leader killed once | 12 | Tails of 0.09 s at the median, 2.5 s at p99 and 3.2 s at worst. The takeover took 2.0 s. From the first quarter on, the leader held 234 to 257 MB, and the ledger 8 to 9 MB |
 | 18 s at 275 such volumes a second, with a worker, a store or the leader killed | 16 | The worst tails were 1.2, 0.8 and 2.0 s. The takeover took 1.5 s |
-| 20 s at 200 volumes a second, each of 12 rows, 96 columns and 120 projections, on 12 workers and six stores | 32 | Tails of 0.5 s at the median and 1.0 s at p99. The leader used 0.73 of a core |
 | 63,000 frames of 2 rows a second for 8 s, onto 20 stores | 32 | 61,200 a second were saved, with the ledger on 1.5 cores |
 | 28,000 slices a second for 8 s, in volumes of 2,048 rows, on 20 workers | 32 | 14,500, 12,900 and 7,800 a second were made in three runs. The last had a busy host |
 | Frames of 500 x 1,000 at 1 kHz for 10 s, with a window of 300 and a stride of 900, on six workers and six stores | 32 | The worst tails of three runs were 5.5, 6.8 and 18 s, the last on a busy host. The best made 880 frames and 410 slices a second. The stores were the limit |
@@ -725,7 +724,7 @@ A bridge took 1.8 GB (Dectris) or 2.9 GB (pvAccess) for frames of 16,384 x 16,38
 
 ## The CPU of sectors, with 0.9.0
 
-`python -m benchmarks.sectors times --tolerance 1e-4` gives the CPU for one slice of 3,000 projections and 2,048 columns, in a task of 16 rows. Such a slice
+`python -m benchmarks.sectors times` gives the CPU for one slice of 3,000 projections and 2,048 columns, in a task of 16 rows. Such a slice
 is stored in 6.2 MB. That is about 1.45 times as much as a re-run's. These are ms on a quiet machine with 32 virtual AMD EPYC cores and no
 AVX-512: one run alone, and the worst of three with `--processes 28`. A newer EPYC with AVX-512 took about a quarter less than the first.
 
@@ -739,7 +738,7 @@ The last row is that of `fourier-8`.
 A row that a reader is waiting for is corrected ahead of the others. A task of a single row takes about three times as long for each slice to add. Uneven or very few angles, bad projections, `sharp`, and phase
 retrieval with closing flats take two to four times as long after the last frame.
 
-Early in the work on 0.11.0, such a slice took 2.9 MB without a tolerance.
+Its rounding was that of `--tolerance 1e-4`. Early in the work on 0.11.0, such a slice took 2.9 MB without a tolerance.
 
 ## Following a file, with 0.10.0
 
@@ -766,6 +765,6 @@ A file's tail includes its 2 s of rest, and reading all of it once more. Larger 
 | 0.9.0 | Three etcd members on four cores | About 0.2 cores in an idle cluster, and 0.6 at 400 frames a second. With their data in RAM, a write took 8 ms and a read 5 ms |
 | 0.9.0 | An export of 256 slices of 2048 x 2048 to HDF5, with TLS and six cores without AVX-512 | 1,300 MB/s |
 | 0.9.0 | The overview of frames of 384 x 1024, with a whole cluster on five busy cores | Whole 1 to 3 s after the last frame with running sums, and up to 6 s without. The aim is 2 s |
-| Early in the work on 0.11.0 | `python -m benchmarks.small_scans --gups 0.25`, on three capped workers | Four scans of 0.35 s of work were each final in under 0.7 s, and the large one lost 1.3 s |
+| Early in the work on 0.11.0 (71c419c7) | `python -m benchmarks.small_scans --gups 0.25`, on three capped workers | Four scans of 0.35 s of work were each final in under 0.7 s, and the large one lost 1.3 s |
 
 Where a page did not name the release, it is the one that was under way when the figure was written down.

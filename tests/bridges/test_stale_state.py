@@ -22,6 +22,11 @@ from slicefarm.bridges.uploader import Uploader
 put = Uploader._put
 Uploader._put = lambda *arguments: put(*arguments) if arguments[3] < {} else asyncio.sleep(600)
 """
+NO_FRAME_IS_SYNCED = """
+from slicefarm.bridges import buffer
+buffer.SPILL_AFTER_S = 600
+"""
+"""A frame whose answer takes a second is synced, and its file is erased only once that returns."""
 
 
 def holds_only(spool, serials):
@@ -53,7 +58,7 @@ def kill(farm, bridges, dectris, tmp_path):
     return kill
 
 
-@pytest.mark.parametrize("fault", ["", NO_SYNC_RETURNS], ids=["a sound disk", "no sync returns"])
+@pytest.mark.parametrize("fault", ["", NO_FRAME_IS_SYNCED + NO_SYNC_RETURNS], ids=["a sound disk", "no sync returns"])
 @pytest.mark.parametrize("saved", [9, 12])
 def test_deliver_completes_a_scan_whose_saved_frames_left_no_trace(farm, bridges, kill, saved, fault):
     kill(scan := new_scan(), messages(scan), 12, saved, fault=fault)

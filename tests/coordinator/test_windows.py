@@ -92,10 +92,10 @@ def test_a_new_leader_does_not_open_the_link_to_all_scans_at_once():
 def test_a_pause_of_the_link_lets_through_no_more_than_it_could_have_carried():
     stage = Stage(workers=1, link_mb_s=3)
     first, *later = (stage.accept(f"g/{n}", settings(4, 512, 16, deadline_s=600)) for n in range(9))
-    slice_bytes = first.work.slice_bytes
-    stage.workers["w0"] = {"waiting_bytes": {scan.id: (0, 4 * slice_bytes) for scan in (first, *later)}}
+    batch_bytes = 2 * first.work.slice_bytes  # Slices of this size go in twos.
+    stage.workers["w0"] = {"waiting_bytes": {scan.id: (0, 2 * batch_bytes) for scan in (first, *later)}}
     for tick in range(1, 50):
         stage.wait(0.1)
         opened = [stage.farm.fleet.windows_of(scan).returning > 0 for scan in later]
-        assert sum(opened) * slice_bytes <= 3e6 * (tick + 1) / 10 and opened == sorted(opened, reverse=True)
+        assert sum(opened) * batch_bytes <= 3e6 * (tick + 1) / 10 and opened == sorted(opened, reverse=True)
     assert all(opened), "By now the first one's are known to be stuck."

@@ -15,6 +15,7 @@ from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
+from slicefarm.blobs.batches import slices_per_batch
 from slicefarm.coordinator.core.costs import goes_in_parts
 from slicefarm.coordinator.core.fleet import Fleet, Lease, Worker
 from slicefarm.coordinator.core.scan import Scan
@@ -69,7 +70,7 @@ def _one_each(scans: Sequence[Scan], fleet: Fleet) -> tuple[list[float], list[de
             if any(sizes) and (work := by_id.get(task.scan_id)):
                 band_bytes = work.band_bytes(len(lease.rows)) / FRAME_PACKING
                 chunks[task.scan_id] = max(chunks.get(task.scan_id, 0), min(sizes[0], _LEAST_CHUNK_ANGLES * band_bytes))
-                slices[task.scan_id] = min(sizes[1], work.slice_bytes)
+                slices[task.scan_id] = min(sizes[1], work.slice_bytes * slices_per_batch(work.settings.slice_bytes))
         for way, own in enumerate([chunks, slices] if chunks else []):
             in_all[way] += max(own.values())
             for scan_id, size_bytes in own.items():

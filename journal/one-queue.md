@@ -78,7 +78,8 @@ Without spare transfers, one stuck worker would stop every later scan. So they s
 | All stores paused for 3 s, simulated, in two seeds | 21.5, 22.5 | | 28.3, 29.2 | 22.7, **25.4** |
 
 **What is left:** a pause of all stores looks just like room, so later scans can still take about as long of the link as it lasted.
-At a tenth of that link, with slices that go ten to a request, a request took 2 s and later scans cost 10 s with no fault at all.
+At a tenth of that link, with slices that go ten to a request, a request took 2 s and later scans cost 3 to 10 s with no fault at all, even with the charge.
+A transfer was taken to be one slice. It now counts as a whole batch, and six seeds lose 1.2 to 1.4 s, with or without a takeover.
 
 ## The leader's time
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 
 def pytest_addoption(parser):
-    parser.addoption("--delays", default="writes,reports", help="some of writes, manifests, spares, reports and loops")
+    parser.addoption("--delays", default="writes,reports", help="kinds from sitecustomize.py, with commas")
 
 
 def pytest_configure(config):

@@ -48,6 +48,22 @@ def reports():
     LeaderClient.call = call
 
 
+def news():
+    """Of saved frames, so that a status trails them as it may. The leader has just looked for a new scan's."""
+    from slicefarm.coordinator.term import Term
+    from slicefarm.store.measuring.heartbeat import Outbox
+
+    def frames_saved(*arguments, frames_saved=Outbox.frames_saved, **options):
+        asyncio.get_running_loop().call_later(0.8, lambda: frames_saved(*arguments, **options))
+
+    def look_for_frames(term, scan, since_s=0, look_for_frames=Term.look_for_frames):
+        if not scan.saved_frames:
+            term._looked_at.setdefault(scan, time.monotonic())
+        return look_for_frames(term, scan, since_s)
+
+    Outbox.frames_saved, Term.look_for_frames = frames_saved, look_for_frames
+
+
 def loops():
     import uvloop
 
@@ -64,4 +80,4 @@ def loops():
 
 if "--config" in sys.orig_argv and {"store", "worker", "coordinator", "ledger"} & {*sys.orig_argv}:
     for kind in os.environ["SLICEFARM_TEST_DELAYS"].split(","):
-        {each.__name__: each for each in (writes, manifests, spares, reports, loops)}[kind]()
+        {each.__name__: each for each in (writes, manifests, spares, reports, news, loops)}[kind]()

@@ -263,6 +263,7 @@ async def test_a_file_that_only_begins_like_one_that_is_being_sent_adds_nothing(
 async def test_a_follower_cannot_take_the_name_of_a_finished_file(client, scan):
     await begin(client, scan, File(), saved := PROJECTIONS[:9])
     await client.open(scan, SETTINGS, FIRST)
+    assert await submission.saved_frames(client, scan, SETTINGS) == saved  # Until then, the status may name nobody.
     await take_over(client, scan, SETTINGS, FIRST, saved)
     with pytest.raises(Problem, match="holds the acquisition"):
         await client.put_frame(scan, *MIDDLE[0], read_frame(File(MIDDLE), *MIDDLE[0]))
@@ -291,6 +292,7 @@ async def test_a_file_that_only_begins_like_one_that_is_being_followed_is_kept_a
 
 async def test_a_file_resumes_a_scan_that_was_handed_over_to_it(client, scan):
     await interrupted(client, scan, saved := FRAMES[:20])
+    assert await submission.saved_frames(client, scan, SETTINGS) == saved  # Until then, the status may name nobody.
     await take_over(client, scan, SETTINGS, acquisition_in(functools.partial(read_frame, File()), SETTINGS, 1), saved)
     with pytest.raises(Problem, match="holds the acquisition"):
         await send_file(client, scan, File(MIDDLE))

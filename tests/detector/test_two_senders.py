@@ -146,7 +146,7 @@ def test_a_retake_over_plain_http_adds_nothing(farm, step):
     farm.send(scan, scan.slots[:-10])
     urls = ingest_of(farm, scan)
     assert {problem_code(offer(farm, scan, urls, *slot, take=1), 409) for slot in scan.slots[::step]} == {"conflict"}
-    assert farm.status(scan)["acquisition"] == ACQUISITION
+    assert eventually(lambda: farm.status(scan)["acquisition"]) == ACQUISITION
     assert {farm.put(scan, *slot).status_code for slot in scan.slots[-10:]} == {201}
     farm.check(scan)
 

@@ -53,6 +53,9 @@ OPEN_BUGS = {
             "test_a_fourfold_rush_onto_fourteen_nodes_on_four_cores_is_refused_quickly_and_delays_nobody"
         ),
         Plain("test_sharing.py::test_later_scans_that_fill_some_workers_memory_leave_an_earlier_ones_rows_even"),
+        Plain(
+            "test_sharing.py::test_a_stall_of_all_stores_lets_later_scans_take_no_more_than_two_seconds_of_a_slow_link"
+        ),
         Plain("test_sharing.py::test_a_first_scan_is_refused_if_the_network_will_leave_the_stores_too_little_cpu"),
         Plain("test_sharing.py::test_the_first_of_three_scans_gets_more_than_a_third_of_a_slow_disk"),
     ],

@@ -52,6 +52,17 @@ def test_later_scans_that_fill_some_workers_memory_leave_an_earlier_ones_rows_ev
 
 
 @open_bug
+def test_a_stall_of_all_stores_lets_later_scans_take_no_more_than_two_seconds_of_a_slow_link():
+    stage = Stage(workers=1, link_mb_s=3)
+    first, *later = (stage.accept(f"g/{number}", settings(4, 512, 16, deadline_s=600)) for number in range(13))
+    batch_bytes = 2 * first.work.slice_bytes
+    stage.workers["w0"] = {"waiting_bytes": {scan.id: (0, 2 * batch_bytes) for scan in (first, *later)}}
+    stage.wait(4)
+    with the_bug():
+        assert sum(stage.farm.fleet.windows_of(scan).returning > 0 for scan in later) * batch_bytes <= 2 * 3e6
+
+
+@open_bug
 def test_a_first_scan_is_refused_if_the_network_will_leave_the_stores_too_little_cpu():
     fresh, tried = Stage(workers=8, store_speed=1), Stage(workers=8, store_speed=1)
     flood, left = settings(rows=8, columns=64, angles=90_000, fps=10_000), tried.farm.fleet.store_cores()[0] / 3

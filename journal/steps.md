@@ -72,7 +72,7 @@ Neither the rings nor the change was the cause. The two series' means differ by 
 | Jitter | 0.28; 0.38 | 0.02; 0.03 |
 | Drift | 0.33; 0.83, and 0.71 in a steady beam | 0.02; 0.03 |
 | A helix | 0.24; 0.48 | 0.03; 0.04 |
-| Beam hardening of 0.3 | 0.05; 0.12 | The same |
+| Beam hardening of 0.3 | 0.05; 0.12 | Within the bound in the tests. The 12 were not run again |
 | A lens | 0.03; 0.05 | The same |
 
 | Option | Verdict |
@@ -86,8 +86,8 @@ A helix of over 270 degrees also had the noise shrunk out of its change, which l
 
 **The cost is the tail.** With closing flats, such a scan has no previews, and all its computing comes after its last frame. The first row of the table of tails is the nearest figure, and it was not timed again. A beam that changed by more than the flats' noise had that tail already.
 
-**Beam hardening is still fitted.** With the patch and ring removal, 4 of 300 scans broke the bound, one by 0.6 of the binned noise. There the fit missed next to nothing, but it seems to tip the choice between a stripe and a true ring: four others that were tried again without ring removal missed a ninth to a half as much.
-So no test of the fit can keep the bound against each projection's own flat. As it is, the default and `tolerance` 0 share the fit, and so agree. The cure is to wait here too, which took the tail from 2.0 s to 6.6.
+**Beam hardening waits too.** With the patch and ring removal, 4 of 300 scans broke the bound, one by 0.6 of the binned noise. There the fit missed next to nothing, but it seems to tip the choice between a stripe and a true ring: four others that were tried again without ring removal missed a ninth to a half as much.
+So no test of the fit can keep the bound against each projection's own flat. Waiting once took its tail from 2.0 s to 6.6, but no bound may be eased for speed. Only a lens is fitted now, which is exact, so the test of the fit and the second pass for rows that failed it are deleted.
 
 ## A beamline's steps
 

@@ -24,9 +24,6 @@ OPEN_BUGS = {
     "An ignored trigger can leave wrong angles": [
         Plain("test_triggers.py::test_an_ignored_trigger_at_the_end_of_scattered_stamps_stalls_its_scan"),
     ],
-    "Closing flats are only fitted behind beam hardening": [
-        Plain("test_hardening.py::test_unrounded_slices_behind_beam_hardening_are_those_of_each_projections_own_flat"),
-    ],
     "Publications can get other numbers": [
         Plain("test_copies.py::test_publications_keep_their_numbers_if_the_ledger_is_lost_while_no_store_can_write"),
     ],

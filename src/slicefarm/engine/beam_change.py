@@ -54,9 +54,9 @@ def halfway(
 def _streaks(settings: ScanSettings) -> bool:
     """In several passes, neighbouring angles have unlike shares of the change, so its noise draws fine streaks.
 
-    Those would be most of what a wide scan returns after its last frame. One whose sample moves returns all of it then.
+    Those would be most of what a wide scan returns after its last frame. One that awaits all flats returns all then.
     """
-    if settings.sample_moves:
+    if settings.needs_own_flats:
         return False
     has_passes = passes(settings) > _SEVERAL_PASSES and not half_turns(settings.chosen.angles_deg)
     return has_passes and settings.columns >= LEAST_COLUMNS and not isinstance(settings, AsIn10)

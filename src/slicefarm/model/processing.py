@@ -175,8 +175,9 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
         return False
 
     @property
-    def sample_moves(self) -> bool:
-        return bool(self.shifts_px or self.helical_rows_per_turn)
+    def needs_own_flats(self) -> bool:
+        """What a flat does to a projection cannot be made up for behind a sample's moves, or behind a polynomial."""
+        return bool(self.shifts_px or self.helical_rows_per_turn or self.beam_hardening)
 
     @property
     def removes_rings_first(self) -> bool:

@@ -164,11 +164,8 @@ def as_summed(settings: ScanSettings) -> ScanSettings:
 
 
 def late_flats(settings: ScanSettings) -> int:
-    """So many of the last flats are needed only to close a slice. Steps and held sinograms need all first.
-
-    So does a sample that moves, since what the flats change is then in another place in each projection.
-    """
-    needs_all = settings.steps or settings.holds_sinograms or settings.sample_moves
+    """So many of the last flats are needed only to close a slice. Of the corrections, only a lens allows that."""
+    needs_all = settings.steps or settings.holds_sinograms or settings.needs_own_flats
     if settings.corrections and (needs_all or not has_linear_flats(settings)):
         return 0
     has_both = 0 < (settings.chosen.closing_flats or 0) < settings.chosen.flats

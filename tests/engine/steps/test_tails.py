@@ -24,7 +24,7 @@ CORRECTIONS = {
     "drift": {"shifts_px": DRIFT, "beam_hardening": (1, 0.1)},
     "helix": {"helical_rows_per_turn": -20},
 }
-MOVING = "jitter", "drift", "helix"
+WAITING = "hardening", "jitter", "drift", "helix"
 
 
 @functools.cache
@@ -63,7 +63,7 @@ def as_found(scan, correction):
 @pytest.mark.parametrize("correction", CORRECTIONS)
 def test_in_a_steady_beam_a_corrected_scan_needs_its_centre_and_its_late_flats_only_to_close(threads, correction):
     settings = as_found(scan := in_a_beam(0, correction == "helix"), correction)
-    assert in_sectors(settings) and late_flats(settings) == (0 if correction in MOVING else 5)
+    assert in_sectors(settings) and late_flats(settings) == (0 if correction in WAITING else 5)
     closed, early = streamed(scan, settings, threads)
     assert early > 1 and all(closed)
     whole = np.array(list(engine.reconstruct(settings, scan.read_band, threads, range(9, 15))))
@@ -99,14 +99,14 @@ def test_a_moving_beam_is_followed_as_well_as_with_all_flats_first(threads, corr
     truth, unfollowed = coarse(steady, settings), replace(settings, closing_flats=None)
     late, first, never = (error(coarse(scan, one), truth) for one in (settings, waiting, unfollowed))
     assert late < 1.1 * first < never / 1.5
-    assert all(streamed(scan, settings, threads)[0]) == (correction != "hardening")
+    assert all(streamed(scan, settings, threads)[0])
     alone = engine.reconstruct(settings, scan.read_band, threads, range(11, 12))
     assert next(alone).tobytes() == list(engine.reconstruct(settings, scan.read_band, threads, ROWS))[1].tobytes()
 
 
 @pytest.mark.parametrize("moves", [0, 0.02, 0.5])
-@pytest.mark.parametrize("correction", MOVING)
-def test_behind_a_sample_that_moves_each_projection_gets_its_own_flat(threads, correction, moves):
+@pytest.mark.parametrize("correction", WAITING)
+def test_behind_moves_or_beam_hardening_each_projection_gets_its_own_flat(threads, correction, moves):
     """Against flats that are interpolated here. A fit was off by a fifth of the noise, and more in bins."""
     scan, own = in_a_beam(moves, correction == "helix"), copy.copy(in_a_beam(moves, correction == "helix"))
     changes, dark = CORRECTIONS[correction] | {"remove_rings": False}, scan.frames["darks"].mean(axis=0)
@@ -132,8 +132,8 @@ def test_behind_a_sample_that_moves_each_projection_gets_its_own_flat(threads, c
 
 
 @pytest.mark.parametrize(("period", "depth"), [(6, 0.02), (31, 0.005), (31, 0.012)], ids=str)
-@pytest.mark.parametrize("correction", ["hardening", "drift", "helix"])
-def test_no_more_is_missed_of_a_fine_or_faint_change_than_of_the_flats_own_noise(threads, correction, period, depth):
+@pytest.mark.parametrize("correction", ["hardening", "drift", "helix", "lens"])
+def test_nothing_is_missed_of_a_fine_or_faint_change(threads, correction, period, depth):
     def missed(scan):
         """Against a scan whose step makes it wait for all flats."""
         changes = CORRECTIONS[correction] | {"remove_rings": False, "tolerance": 0}
@@ -146,7 +146,7 @@ def test_no_more_is_missed_of_a_fine_or_faint_change_than_of_the_flats_own_noise
         time = ((np.arange(count := len(scan.frames[kind])) + 0.5) / count)[:, None, None]
         light = (scan.frames[kind] - 100.0) * np.exp(stripes * (time.round() if kind == "flats" else time))
         scan.frames[kind] = np.rint(light + 100).astype("u2")
-    assert missed(scan) == 0 if correction in MOVING else missed(scan) < 1.1 * missed(steady)
+    assert missed(scan) <= (0 if correction in WAITING else 1e-3)
 
 
 def test_stripes_of_the_beam_that_the_closing_flats_take_out_are_not_steadied_too(threads):

@@ -137,8 +137,6 @@ class Corrector:
         self._readings = np.empty((len(self._used), len(lines)), READING)
         self._detector: Detector | None = None
         self._closing: ClosingFlats | None = None
-        self._unfit = np.zeros((len(rows), 1), bool)
-        """In the exact pass: the rows whose projections each get their own change of the beam."""
         self._holding = len(self._used) if settings.holds_sinograms else 0
         """So many of the first projections are held."""
         self._holding = self._holding or steadied_after(len(self._used)) * settings.steadies_stripes
@@ -200,8 +198,6 @@ class Corrector:
         self._early = list(itertools.takewhile(lambda stage: isinstance(stage, OnProjections), self._stages))
         if late_flats(settings):
             self._closing = ClosingFlats(detector.shares, detector.late_change, partial(_through, self._stages))
-            if self._calibration.is_exact:
-                self._unfit[:, 0] = self._unfit_rows(self._closing, detector)
         flats = detector.flats(self._usual_homes, _made_up_flats(settings))
         self._sum.add_lines("flats", flats, len(flats))
         return detector
@@ -240,10 +236,7 @@ class Corrector:
         return first, lines
 
     def _finish(self, first: int, lines: np.ndarray, ready: np.ndarray, stages: slice = slice(None)) -> None:
-        corrected = _through(self._stages[stages], first, lines)
-        if self._closing and self._unfit.any():
-            corrected = np.where(self._unfit, self._closing.changed(first, lines), corrected)
-        transmissions(corrected, ready)
+        transmissions(_through(self._stages[stages], first, lines), ready)
 
     def _pass_on(self, first: int, ready: np.ndarray) -> None:
         """The sum also counts the projections that are not used."""
@@ -273,16 +266,11 @@ class Corrector:
         return ready
 
     def _all_added(self) -> None:
-        if (closing := self._closing) and self._detector:
-            factors = np.where(self._unfit, np.float32(1), closing.factors())
-            if not self._calibration.is_exact:
-                factors[:, self._unfit_rows(closing, self._detector)] = np.nan
+        if self._closing:
+            factors = self._closing.factors()
             self._sum.add_change(*(np.nan_to_num(factors, nan=1) if self._calibration.is_exact else factors))
         if at_stage(self._settings.own_steps, "slice"):
             self.finals = self._threads.map(self._final, range(self._sum.count))
-
-    def _unfit_rows(self, closing: ClosingFlats, detector: Detector) -> np.ndarray:
-        return closing.unfit_rows(detector.noise(self._usual_homes), detector.change_by_chance)
 
     def _on_all(self, stage: Stage, held: np.ndarray) -> np.ndarray:
         if not isinstance(stage, OnProjections):

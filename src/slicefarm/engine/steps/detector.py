@@ -11,7 +11,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from slicefarm.engine.beam_change import halfway, steady_factors
 from slicefarm.engine.flat_field import FlatField, flat_field, least_beam, no_references
-from slicefarm.engine.medians import middle, scatter
+from slicefarm.engine.medians import middle
 from slicefarm.engine.resampling import Resampler
 from slicefarm.engine.saturation import EVERY, clipped_pixels
 from slicefarm.engine.steps import _native
@@ -132,14 +132,6 @@ class Calibration:
         return np.where(self._is_overturned & (not self.is_exact), np.float32(np.nan), [steady, self.whole.change])
 
     @functools.cached_property
-    def late_noise(self) -> np.ndarray:
-        """Like the change in a steady beam. Zingers are cut."""
-        closing, noise = self._settings.chosen.closing_flats or 1, self._opening.noise
-        most = _ZINGER_SIGMAS * scatter(noise)
-        scale = math.sqrt(2 / closing + 2 / (self._settings.chosen.flats - closing))
-        return np.asarray(noise.clip(-most, most) * np.float32(scale))
-
-    @functools.cached_property
     def _opening(self) -> _Pixels:
         return self._measured(self._settings.chosen.closing_flats or 0)
 
@@ -213,10 +205,6 @@ class Detector:
         """Once the late flats have come: what the line integrals of this projection lack."""
         steady, changing = self._calibration.late_lines[:, self._places[number]]
         return np.asarray(-steady - self.shares[number] * changing)
-
-    def change_by_chance(self, number: int) -> np.ndarray:
-        """What that would be like in a steady beam."""
-        return np.asarray((self.shares[number] + np.float32(0.5)) * self._calibration.late_noise[self._places[number]])
 
     def noise(self, rows: np.ndarray) -> np.ndarray:
         """Half the difference of two flats."""

@@ -23,7 +23,7 @@ from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 from slicefarm.model.sectors import late_flats
 
 _FEW, ROWS_AT_ONCE = 10, 64
-_ZINGER_SIGMAS, _TAPS = 5, 2
+_TAPS = 2
 _UNLIT = np.zeros((), READING)
 _UNLIT["blank"] = FILL
 

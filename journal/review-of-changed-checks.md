@@ -113,18 +113,18 @@ It read every passage that lost a line or gained a skip, and every addition to t
 
 | Change | Decided by |
 |---|---|
-| Bounds on rounding are checked at a tolerance of 1e-4. The default has a 20th of the noise, where late corrections had a 30th | The rounding. The old bounds still run at 1e-4 |
+| Bounds on rounding are checked at a tolerance of 1e-4. The default has a 20th of the noise, where phase retrieval had a 30th | The rounding. The old bounds still run at 1e-4 |
 | Senders that resume or share a scan must name its acquisition. A scan with only flats no longer goes to either file | Acquisitions. A retake must now add nothing, where it had to fail the scan |
 | Live scans no longer pass work with a deadline. Scans that were only declared keep others out until they stall. A resumed scan may exceed its share. Two expected failures went with that | [The queue's conflicts](one-queue.md#tests-that-changed) |
 | A refusal may take 15 forecasts, and not 5 | The queue's one rule. It takes just 15, so the limit has no slack. It is a cost in CPU, which no promise limits |
 | The tests of cuts, estimates and stores' notes of refusals are deleted | They went with their mechanisms. Stored layers are still read, and `test_parts.py` has the faults of `test_layers.py` |
-| A folder of several scans is refused without flags, and so is a long first step from 0. A scan that 0.7.0 began from such a folder need not resume | [Files' own records](what-files-record.md), with an upgrade step. **The brief's three exceptions do not name it.** It refuses more, and answers nothing wrongly |
+| A folder of several scans is refused without flags, and so is a long first step from 0. A scan that 0.7.0 began from such a folder need not resume | [Files' own records](what-files-record.md), with an upgrade step. **It is not one of the three exceptions that were planned**: the rounding, acquisitions and the queue. It refuses more input |
 
 These are weaker, and **no decided change justifies them**.
 
 | Change | Verdict |
 |---|---|
-| `earlier_scans_undelayed` has two new known misses: a slow link at a takeover, and short memory | **Open bugs**, each with an expected failure that keeps the old demand. The journal of the queue says that the old rules had the second too |
+| `earlier_scans_undelayed` has two new known misses: a slow link at a takeover, and short memory | **Open bugs**, each with an expected failure. The takeover is mended since, but a stall of all stores still costs 2.9 s behind such a link. The journal of the queue says that the old rules had the second too |
 | The runs with a sick machine or rack became an expected failure that CI skips. Their promise names three misses | **An open bug** of a promise that is new in this release. The runs must keep every other promise, with reads under 6 s |
 | A sick path must be left within 2 s after all paths were held up, and not 1 (`test_paths.py`) | **Not restored.** It takes 1.01 or 1.11 s, in 13 runs. The commit gives no reason. The promised 3 s still hold |
 | Fewer rays may change a slice by a 100th of its noise. Its draft had a 150th | **Restored** for six of the seven cases, which have a 260th or less. The wedge has a 144th |
@@ -138,6 +138,30 @@ All other changes are as strict, or stricter. That includes these.
 | The DECTRIS bridge must have let go of its frames before the stores are killed | It demands more before the same faults and assertions |
 | A stand-in in `test_evidence.py` takes one more argument | No assertion changed |
 | The simulator's operator confirms deletions in doubt | Only after two stores were down together, after a fault of the ledger, and with the alarm raised. The manual asks for the same |
-| Deleted expected failures of centres, the report, third copies, receipts, triggers and a tiny rush | Ordinary tests have their cases. The killed bridge's script is one that CI skips, and another test has its kill |
+| Deleted expected failures of centres, the report, third copies, receipts, triggers and a tiny rush | Ordinary tests have their cases. CI skips the tiny rush, as before, and now the killed bridge's script, whose kill another test has |
 
 **Not read:** new files of tests, tests that only gained lines, and the ends of five long passages, of which only the tests' names or lost lines were seen. The tests of this range were not run without their features.
+
+### After 68b236d1
+
+The same model read each later change to the source, the tests, the checker and the promises, up to 2feee660. It left out the moved imports, and the notes that moved beside the code.
+
+| Change | Verdict |
+|---|---|
+| Twelve cases of parts, previews, a standby and a pair of stores run in the simulator | The same assertions or stricter, and they pass seeds 1 to 3 too. **Narrower** in that they meet no real process. The fault run amid sectors still does |
+| The tests of parts wait for seven saved sectors, and not five | The old set-up was wrong: with five, a row rightly goes whole. The failing store is now one that has parts |
+| A page that gathers 60 previews gets 120 s, and not 30 | **Looser.** No promise sets that time |
+| A bridge whose syncs hang begins none of a frame | As strict. The kill leaves the same spool |
+| Waits for a trailing status, a scan that is declared again until two workers share it, held ports, a one-way cut's listener, the kernel's timer, and garbage | As strict. Only the set-up changed. The second declaration passed when it was forced |
+| The takeover's expected failure became an ordinary test | Stricter. It reads the worker's own windows |
+| Shifts, helices and beam hardening wait for their closing flats | Stricter on the slices. **They no longer demand early sectors before those flats**, which is the price of mending a wrong answer |
+| The page of promises gains its limits | Those that were looked up come from other pages. That one leader does not serve 10 GB/s is a missed target |
+
+| Change to the source | What was tried or found |
+|---|---|
+| Rebuilds after a handover (ffd9f25a) | 30 of 32 further simulated cases held: rivals in the same slots, measured angles, a lost disk, a drain, two rebuilds, a cancellation and killed leaders. In two, the earlier sender sent between a restore and `rebuild`, **and the scan got frames of both with no warning**. That is mended (d652fc48), and ten more cases held |
+| The same, by reading | A frame that names no acquisition and comes after a handover now needs its receipt at a rebuild. Stores keep only the latest receipts. **That stays** |
+| Streaks for clients of 0.10.0 (bdcef296) | A plain slice still brought streaked ones along, which such a client refuses. That is mended for whole slices (e00977d9). The rests of slices are not filtered, which costs it a warning and a second request. No old client was run for this review |
+| Windows through a takeover (1bb41ed6) | Older workers ignore the new field. A worker whose window opens in the first round is not woken, and waits for its next report. Both by reading |
+| Passing a slow detector without forecasts (f547225f) | In 11 random queues that took the short cut, no scan was late or lost over 0.1 s |
+| Only a lens is fitted (ee39a7b4) | With ring removal, zingers or a tilt, it is within 1.3e-5 of a scan that waits for its flats |

@@ -53,8 +53,13 @@ def news():
     from slicefarm.coordinator.term import Term
     from slicefarm.store.measuring.heartbeat import Outbox
 
-    def frames_saved(*arguments, frames_saved=Outbox.frames_saved, **options):
-        asyncio.get_running_loop().call_later(0.8, lambda: frames_saved(*arguments, **options))
+    def tell(outbox, saved):
+        outbox.saved.append(saved)
+        outbox.has_news.set()
+
+    def frames_saved(outbox, *arguments, frames_saved=Outbox.frames_saved, **options):
+        frames_saved(outbox, *arguments, **options)  # It notes the time, which must stay true.
+        asyncio.get_running_loop().call_later(0.8, tell, outbox, outbox.saved.pop())
 
     def look_for_frames(term, scan, since_s=0, look_for_frames=Term.look_for_frames):
         if not scan.saved_frames:

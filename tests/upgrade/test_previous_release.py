@@ -54,6 +54,7 @@ def check_by_its_engine(farm, scan):
 
 
 @pytest.mark.timeout(900)
+@pytest.mark.long
 def test_scans_and_series_go_on_while_the_cluster_goes_forward_back_and_forward(release, start_cluster, monkeypatch):
     def wait_for_a_new_scan():
         for _ in range(2):

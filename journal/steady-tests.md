@@ -82,3 +82,51 @@ On tmpfs it never showed.
 
 Linux shares a busy core by session, and every node has a session of its own. So all of pytest's processes together got as much as one node:
 on crowded cores, collecting the tests took 199 s for 26 s of processor time. Each now has its own session.
+
+## Passes under stress
+
+**The problem.** About every second run of CI failed by chance, each time in another test.
+So the tests that start processes were run on 14 cores, with 5 to 16 runnable threads for each. Their files came in a random order.
+
+| Pass | Further stress | Tests | Those with processes | Failed |
+|---|---|---|---|---|
+| 1 | None for 18 minutes. Then a node was stopped for up to 1.5 s, about every 0.6 s | 7,030 | 2,035 | 3 |
+| 2 | `--delays writes,reports,loops`, and tests held up before requests and signals. Later also stops of up to 2 s | 1,541 | 1,541 | 3 |
+| 3 | Bursts of writes that take up to 1.8 s, and a random order within files | 519 | 519 | 1 |
+| 4 | `--delays news` | 1,448 | 1,448 | 1 |
+| 5 | None. It had the tests that were new, or that the first pass had not reached | 37 | 26 | 0 |
+
+The first and third were ended early. None of the failures was the product's.
+
+| What failed | Cause | Now |
+|---|---|---|
+| Both cases of `test_deliver_completes_a_scan_whose_saved_frames_left_no_trace` in which no sync returns | A frame whose answer takes 1 s is synced, and its file stays until that returns. The state's hanging sync uses up half of that second | That bridge begins no sync of a frame. With every answer 1.5 s late, the old test fails and the new one passes |
+| `test_a_file_resumes_a_scan_that_was_handed_over_to_it` | The status named no acquisition yet, so the test's `take_over` did nothing. `send_file` brings the status up to date first | So do this test and its neighbour, and a third waits. `--delays news` fails the old one |
+| `test_the_guide_gives_a_cluster_…` outlasted its 300 s, for the second time | Its ten nodes had one session, and so together as much of the busy cores as one other node | Each has its own. Its limits are the same. It then took 264 s, at 16 threads for each core |
+| A page had gathered 47 of 60 previews after 30 s | Previews get only a share of the workers' time | It waits for 120 s |
+| A coordinator found its port in use | A script from outside the suite had taken it, without the lock of `Ports`. CI runs none of those | Unchanged. But `unused_tcp_port` let go of its port, and now holds it |
+| `test_releases_mix_…` | The stress itself: `tests.delays` imports the release's name before the test changes it | Unchanged. It cannot run under that plugin |
+| `test_the_tail_counts_a_pause_of_the_ledger_…` | The stress itself: the first version of `news` also moved the frame's time | The plugin keeps that |
+
+Holding back the stores' news alone did not bring back the second failure, since a scan's first status looks in the ledger.
+It takes a periodic look just before the frames, so `news` feigns one.
+
+Load alone found little. Both races showed only when steps inside the nodes were slowed.
+A pass took over 25 minutes, so most tests ran only two to four times. **A test that fails once in a hundred runs would most likely have been missed.**
+The longest upgrades under load took 640 and 771 s of their 900, at about ten threads for each core. Both now start first, which was not timed.
+Not tried: a load of syncs on the disk.
+
+## Moving tests whose outcome goes by the clock
+
+`@simulated()` now takes a blocking test of a `Farm` with its body unchanged (`tests/system/simulated_farm.py`). 12 cases of 8 tests moved. Each failed with its feature taken out, and passes on five seeds.
+
+| Test | Cause | Now |
+|---|---|---|
+| `test_a_successor_sends_only_what_was_not_saved`, which CI met, and its kind | With 5 of 20 sectors saved, a row's rest was 172 kB against 163 kB of pixels, so it rightly went whole if the successor had no time to send more. Pausing the successor showed it. A wrong guess was a saved part that the leader had not heard of: stores take that | Waits for 7. Eight cases are simulated, and the store that fails is one that has parts |
+| A standby's connections, an early sketch, a scan's pair of stores | By reading: a takeover after 1.2 s, a preview's wait of 1.5 s, hedges. In the simulator, the last one's bound of a half also passed with no homes | Simulated. That bound is 0.7 |
+| `test_a_half_published_scan_…` | A worker that was paused for 1.6 s at the declaration got no rows | Declares another scan then |
+| Two tests in `test_rpc.py`, under `tests.stalls` | `TCP_USER_TIMEOUT` goes by the real clock | It is 60 s in that file |
+| Any test in real time | A full garbage collection went through 600,000 objects of the imports, for 0.6 s of processor time | `gc.freeze()` after collection |
+| Four more, by reading | 50 tries without a pause, a trailing count, a listener's wait that began before the send, earlier tests' garbage in an RSS | Mended |
+
+Nothing else failed in: 542 tests of bridges with the bridge or pytest stopped for up to 1.5 s (but one: a bridge rightly hangs up if the test's detector stands still for 1 s, which is left), 221 new tests under `tests.delays`, 31 with coordinators stopped for up to 2.2 s, the real etcd's campaign 12 times with its members stopped, and 7,350 runs of the 232 asynchronous tests that draw random numbers.

@@ -25,6 +25,7 @@ describe it as it is.
 - [acquisitions](acquisitions.md): Binding a scan to one taking of its frames, in place of guessing from refusals.
 - [expiry-and-usage](expiry-and-usage.md): Ages that no wall clock can shorten, and sums that outlast a takeover.
 - [outside-checks-0.11](outside-checks-0.11.md): What independent checks of 0.11.0 tried, and found.
+- [release-0.11](release-0.11.md): The checks of the upgrade and of earlier bugs, and how old clients read new slices.
 - [acknowledgements](acknowledgements.md): What frames and readers waited for on one busy machine.
 - [huge-blobs](huge-blobs.md): Frames and slices of a gigabyte.
 - [store-front](store-front.md): A store's own HTTP server, and threads against processes.

@@ -33,7 +33,7 @@ These are for one slice of an ordinary Kestrel scan at a tolerance of 1e-4, in a
 | 1,500 angles of 2,448 columns | 70, 16 | 0.80, 0.19 | 0.016, 0.0016 | 34, 41 |
 | A half acquisition | 174, 31 | 4.3, 0.32 | 0.018, 0.0022 | 88, 110 |
 
-**The cost** is that last column, which every reader of those slices pays too. A client of 0.10.0 ignores the new field, and then refuses the slice for its digest.
+**The cost** is that last column, which every reader of those slices pays too. A client of 0.10.0 ignores the new field, so [a store packs such a slice anew for it](release-0.11.md#clients-of-0100-could-not-read-some-slices).
 
 Of 60 awkward scans of `benchmarks.sectors errors` in each order, the new way took 32 half turns, 20 full ones, 17 with the axis off the middle and 8 interlaced ones. Most others have very few angles.
 The worst error was 0.026 of the noise, where coding had given 0.015 for that scan. The estimate then got a margin of a quarter.

@@ -1,6 +1,32 @@
 # What partial faults cost
 
 The cluster is that of [sick-nodes](sick-nodes.md): three machines and four workers, on four cores of a busy machine, with a scan of 15 s. Without a fault the tail is 0.6 to 0.9 s.
+
+## Three runs on one commit
+
+These are the faults that the work began with, at 68b236d1, in seconds. Other work filled the rest of the machine. One run without a fault had a tail of 0.9, and the shortest of any run was 0.5.
+Every volume had the right bytes. The last column is when a warning first named a node of the sick machine. Some such warnings name its peers too.
+
+| Fault | Tail | Longest acknowledgement | Reading the volume | Named after |
+|---|---|---|---|---|
+| `store_cut_from_stores` | 0.7, 0.8, 0.9 | 0.3, 0.4, 0.6 | 0.5, 0.5, 0.8 | 3, 3, 3 |
+| `leader_cut_from_workers` | 0.6, 0.5, 0.7 | 0.2, 0.2, 0.3 | 0.5, 0.5, 0.5 | 8, 9, 8 |
+| `leader_mtu` | 1.2, 0.7, 1.0 | 1.3, 0.4, 1.6 | 1.8, 0.5, 1.7 | 2, 5, 2 |
+| `store_link_100x` | 0.8, 0.7, 0.8 | 1.6, 0.4, 0.6 | 0.6, 0.5, 0.6 | 3, 4, 4 |
+| `store_mtu` | 0.9, 0.8, 0.7 | 0.5, 0.3, 0.5 | 0.8, 0.7, 0.6 | 1, 1, 3 |
+| `ledger_disk_slow` | 0.7, 0.8, 0.7 | **3.6**, 3.0, **4.7** | 0.8, 0.5, 0.6 | **Never** |
+| `etcd_leader_deaf` | 1.0, 0.7, 0.8 | 1.6, 1.2, 1.4 | 1.8, 1.6, 1.8 | 5, 5, 2 |
+| A rack: the leader's machine and a worker lose a fifth of their packets, and half of their time | 1.2, 3.5, **3.8** | 1.9, 1.7, 1.5 | 1.6, 0.7, 0.8 | 3, 3, 2 |
+| `preempt_half_end` | 0.7, 0.6, 0.9 | 0.2, 0.2, 0.4 | 0.6, 0.6, 0.5 | 1, 1, 1 |
+| `blackout_one_missing`, one run | **92** | **94** | 0.5 | `health` gave the command |
+
+Off the slow disk, etcd's lead moved after 1.2 to 2.2 s, and the waiting frames took about 2 s more. Health was watched for the remaining 11 s.
+
+When all stores stall together three times in the scan, for 1, 2 or 3 s each, the sender sent **12, 16 and 27% more** bytes, where under 2% is promised. Each is one run.
+Without aa97ee38 it was 16% too, for 2 s. The likely cause is that the client gives up a silent request and sends it again, but that was not traced.
+
+## Earlier runs
+
 These are all runs since [the trials](sick-leaders.md#one-trial-for-members-and-coordinators) were built, in seconds. The rules still changed between them. **Most faults have one run, where three are wanted.** Every volume had the right bytes.
 
 A figure is bold if it is over the plain limit: 3.7 s for the tail, and 3 s for a frame or for reading the whole volume. Several of those have an allowance.

@@ -14,4 +14,6 @@ Memory and the stores are still looked at. An acceptance now takes 45 to 125 ms.
 In random queues, 1,384 scans that took this short cut were also placed the long way, and each got the same place and charges.
 The first version differed in 8 of 2,359. It read when the other's frames end from two outlooks, and a third could be newer and know that they had all come.
 
+**Left.** On four crowded cores, seed 4 then passed, but [seeds 1 and 3 still failed](../../outside-checks-0.11.md#fault-seeds).
+
 **Test.** `test_a_short_scan_passes_many_slow_detectors_with_few_forecasts` in `tests/coordinator/test_queueing.py`.

@@ -20,7 +20,7 @@ Every volume had the right bytes. The last column is when a warning first named 
 | `preempt_half_end` | 0.7, 0.6, 0.9 | 0.2, 0.2, 0.4 | 0.6, 0.6, 0.5 | 1, 1, 1 |
 | `blackout_one_missing`, one run | **92** | **94** | 0.5 | `health` gave the command |
 
-Off the slow disk, etcd's lead moved after 1.2 to 2.2 s, and the waiting frames took about 2 s more. Health was watched for the remaining 11 s.
+Off the slow disk, etcd's lead moved after about 1 to 2.5 s, and the waiting frames took about 2 s more. Health was watched until the volume had been read, about 11 s after the fault began.
 
 When all stores stall together three times in the scan, for 1, 2 or 3 s each, the sender sent **12, 16 and 27% more** bytes, where under 2% is promised. Each is one run.
 Without aa97ee38 it was 16% too, for 2 s. The likely cause is that the client gives up a silent request and sends it again, but that was not traced.

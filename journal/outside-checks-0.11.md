@@ -57,7 +57,7 @@ Shifts, lenses, and acquisitions through a restore or `rebuild` were not tried.
 
 ## Fault seeds
 
-**Only 11 of the 50 seeds that were wanted ran, and 3 of them failed.** Seeds 0 to 7 ran at 68b236d1, seed 8 at 0859fd8c, and the rest at 2feee660.
+**Only 13 of the 50 seeds that were wanted ran, and 3 of them failed.** Seeds 0 to 7 ran at 68b236d1, seed 8 at 0859fd8c, and the rest at 2feee660. Those four passed, and two of them had the greedy group.
 
 Seeds 1, 3 and 4 broke the time limit of `two_copies`: repair was not seen to end within 60 s. In seed 1 a read also took 5.3 s. No rule on data or bytes was broken.
 In all three, the greedy group had its 100 scans open after a store was emptied. The leader's one thread was then full, and up to half of all requests timed out.

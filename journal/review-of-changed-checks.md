@@ -144,7 +144,7 @@ All other changes are as strict, or stricter. That includes these.
 
 ### After 68b236d1
 
-The same model read each later change to the source, the tests, the checker and the promises, up to 2feee660. It left out the moved imports, and the notes that moved beside the code.
+The same model read each later change to the source, the tests, the checker and the promises, up to ab1416c8. It left out the moved imports, and the notes that moved beside the code.
 
 | Change | Verdict |
 |---|---|
@@ -155,6 +155,7 @@ The same model read each later change to the source, the tests, the checker and 
 | Waits for a trailing status, a scan that is declared again until two workers share it, held ports, a one-way cut's listener, the kernel's timer, and garbage | As strict. Only the set-up changed. The second declaration passed when it was forced |
 | The takeover's expected failure became an ordinary test | Stricter. It reads the worker's own windows |
 | Shifts, helices and beam hardening wait for their closing flats | Stricter on the slices. **They no longer demand early sectors before those flats**, which is the price of mending a wrong answer |
+| The promises on sick machines name five misses, and not three | **Weaker**, and no decided change justifies it. A slow disk under etcd's leader and stalls of all stores are open bugs, for which no expected failure was added |
 | The page of promises gains its limits | Those that were looked up come from other pages. That one leader does not serve 10 GB/s is a missed target |
 
 | Change to the source | What was tried or found |

@@ -163,3 +163,24 @@ The slow acknowledgements looked like the cost of [fewer hedges](one-judge-of-pa
 
 The release's targets are stated for this layout, as the worst of three runs, and most recipes have only had single runs of earlier commits.
 **What are the release's figures, and how do they compare with 00e9ef5e and Dask in turn on the same machines?** One machine cannot show what unequal machines and a real link add.
+
+All 52 runs were on one set of machines, within 75 minutes, and every slice had the reference's digest. [The manual](../docs/performance.md#the-kestrel-scan-on-64-workers) has them, for 68b236d1.
+These machines were quicker than those of the fourth question, with nearly the same code. So the shorter tails are not a gain over that table, and only the runs in turn compare versions.
+
+- **The ordinary tail is 1.5 to 2.0 s, against 2.6 to 4.0 for 00e9ef5e.** The CPU is the same. At 1e-4 it is 1.8 to 2.6 s, so the rounding buys that scan little time.
+- The rounding about halves the tails that wait for the link: golden angles, interlaced passes and half acquisitions. Those runs at 1e-4 are single, and came when the hosts were busier.
+- No run at 1e-4 fell behind its frames, in eleven. 78288747 was not timed again, so whether it is quicker than the release is still open.
+
+| Recipe | What is left after the last frame | So the target needs |
+|---|---|---|
+| Ordinary | In one run: 0.25 s until the centre, 0.8 more for the median worker's closing, and 0.35 more for the last | A cheaper closing |
+| Phase retrieval | In one run, sums end at 1.0 s, and closing takes 1.2 more. The last worker is 0.7 s behind the median | Cheaper sums and closing |
+| Golden angles | All 3.6 GB of its slices, over a link of 1 GB/s | Fewer bytes. It is within a fifth of that limit |
+| Flats last | All its sums, and then 4.0 GB | Sums that begin before the flats |
+| A half acquisition | 12 to 14 GB of its 23 | Its centre sooner than 10 s before the end, and fewer bytes |
+| A re-run | All its sums, and 4 GB | Cheaper sums |
+
+Later fixes changed how the link is shared, so 492f476f then had single runs: ordinary 1.95, golden angles 4.39, a half acquisition 15.63, and a killed leader 3.08 s.
+Its first phase scan took **4.95 s**, and fetched 2.4 GB again. In turn it then took 3.65 and 3.16, against 3.64 and 3.11 for 68b236d1, so that was probably not the change.
+
+The first run of 00e9ef5e never began. Its benchmark has other paths for the machines' meetings, and one machine ran ahead. Its copy was given today's paths.

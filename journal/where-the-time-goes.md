@@ -164,7 +164,7 @@ The slow acknowledgements looked like the cost of [fewer hedges](one-judge-of-pa
 The release's targets are stated for this layout, as the worst of three runs, and most recipes have only had single runs of earlier commits.
 **What are the release's figures, and how do they compare with 00e9ef5e and Dask in turn on the same machines?** One machine cannot show what unequal machines and a real link add.
 
-All 52 runs were on one set of machines, within 75 minutes, and every slice had the reference's digest. [The manual](../docs/performance.md#the-kestrel-scan-on-64-workers) has them, for 68b236d1.
+All 54 runs were on one set of machines, within 75 minutes, and every slice had the reference's digest. [The manual](../docs/performance.md#the-kestrel-scan-on-64-workers) has them, for 68b236d1.
 These machines were quicker than those of the fourth question, with nearly the same code. So the shorter tails are not a gain over that table, and only the runs in turn compare versions.
 
 - **The ordinary tail is 1.5 to 2.0 s, against 2.6 to 4.0 for 00e9ef5e.** The CPU is the same. At 1e-4 it is 1.8 to 2.6 s, so the rounding buys that scan little time.

@@ -64,6 +64,9 @@ A count of calls showed that. Such seeds now state a link of 1 MB/s.
 **A series of 8,000 tiny frames was not archived within a minute**, on a disk that takes 8 ms to sync. It looked like a hang, but moved 100 frames a second, since each store synced one file at a time.
 A group's files are now synced eight at a time.
 
+**Seed 453 of the release was the judge's fault.** A paused leader held up the cancelling of a series that had all its flats and no projection, so it stalled and rightly listed nothing.
+The rule for scans wanted all its possible projections listed. It now counts the frames that such a series was to send.
+
 ## What no seed does yet
 
 - Re-runs of a series, events, Zarr, links that expire, and upgrades.

@@ -30,6 +30,7 @@ TORN = hurt("kill", 5, 6, "store-2")
 MENDED = Repair(start_s=7, end_s=9, done=True)
 OURS, THEIRS = ({"url": f"http://store/acquisitions/{name}"} for name in "ab")
 GOOD = {
+    "a stalled series that lacks nothing so far": good(a=status(21, "stalled", marks={"volumes": 9})),
     "another acquisition is refused a frame that nobody has sent": good(
         flat=put(2, "flats/0", **OURS), a=put(4, "projections/1", "x", 409, **THEIRS)
     ),
@@ -92,6 +93,8 @@ BAD = [
     ("one_winner", good(flat=put(2, "flats/0", status=200), a=put(35, "flats/0"))),
     ("stalls_reported", good(stalled=None)),
     ("stalls_reported", good(stalled=status(10, "stalled", saved=2))),
+    ("stalls_reported", good(a=status(21, "stalled"))),
+    ("stalls_reported", good(a=status(21, "stalled", saved=2, marks={"volumes": 9}))),
     ("right_bytes", good(a=read(33, 0, pixels="flipped"))),
     ("right_bytes", good(a=read(33, 0, "preview", partial=False, pixels="rough"))),
     ("right_bytes", good(reference=None)),

@@ -76,8 +76,8 @@ def stalls_reported(story: Story) -> Iterator[str]:
         unsent = {frame for frame, at_s in story.sent_s.items() if at_s > call.end_s}
         if unlisted := unsent - missing(report):
             yield f"{cite(call)} is stalled and does not list the unsent {sorted(unlisted)}"
-        # Until a series is finished, no projection after its last one is due. Those of stories have none at all.
-        is_open = report.volumes is not None and report.projections is None
+        # Only a series is sent no projection. Until it is finished, none after its last one is due.
+        is_open = "projections/0" not in story.declared.frames and bool(report.volumes) and report.projections is None
         due = len(story.declared.frames) if is_open else report.frames
         if not (missing(report) or is_open) or len(missing(report)) != due - report.saved_frames:
             yield f"{cite(call)} is stalled with a list that does not match its counts: {report}"

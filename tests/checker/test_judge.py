@@ -29,8 +29,12 @@ def cut_from(*stores):
 TORN = hurt("kill", 5, 6, "store-2")
 MENDED = Repair(start_s=7, end_s=9, done=True)
 OURS, THEIRS = ({"url": f"http://store/acquisitions/{name}"} for name in "ab")
+FLAT_OF_A_SERIES = Declared(scan="g/s", rows=2, frames=["flats/0"]), call(1, "open", 201), put(2, "flats/0")
+CANCELLING = call(23, "cancel"), status(30, "cancelled", saved=1, marks={"volumes": 9})
 GOOD = {
-    "a stalled series that lacks nothing so far": good(a=status(21, "stalled", marks={"volumes": 9})),
+    "a stalled series that lacks nothing so far": History(
+        [*FLAT_OF_A_SERIES, status(21, "stalled", saved=1, marks={"volumes": 9}), *CANCELLING]
+    ),
     "another acquisition is refused a frame that nobody has sent": good(
         flat=put(2, "flats/0", **OURS), a=put(4, "projections/1", "x", 409, **THEIRS)
     ),
@@ -93,8 +97,8 @@ BAD = [
     ("one_winner", good(flat=put(2, "flats/0", status=200), a=put(35, "flats/0"))),
     ("stalls_reported", good(stalled=None)),
     ("stalls_reported", good(stalled=status(10, "stalled", saved=2))),
-    ("stalls_reported", good(a=status(21, "stalled"))),
-    ("stalls_reported", good(a=status(21, "stalled", saved=2, marks={"volumes": 9}))),
+    ("stalls_reported", good(a=status(21, "stalled", marks={"volumes": 9}))),
+    ("stalls_reported", History([*FLAT_OF_A_SERIES, status(21, "stalled", saved=0, marks={"volumes": 9})])),
     ("right_bytes", good(a=read(33, 0, pixels="flipped"))),
     ("right_bytes", good(a=read(33, 0, "preview", partial=False, pixels="rough"))),
     ("right_bytes", good(reference=None)),

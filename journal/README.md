@@ -4,7 +4,7 @@ Each entry records one decision: the problem, the options with their figures, th
 describes the code as it was then, and points to any later entry that reversed it. [The documents](../README.md#documents)
 describe it as it is.
 
-[The bugs](bugs/README.md) have an index of their own. [growth-0.11](growth-0.11.md) has the state of the work on the next release.
+[The bugs](bugs/README.md) have an index of their own. [growth-0.11](growth-0.11.md) has every target of 0.11.0, and what was reached.
 
 ## Storing and moving data
 
@@ -24,6 +24,7 @@ describe it as it is.
 - [slow-stores](slow-stores.md): Acknowledgements behind slow, unequal links.
 - [acquisitions](acquisitions.md): Binding a scan to one taking of its frames, in place of guessing from refusals.
 - [expiry-and-usage](expiry-and-usage.md): Ages that no wall clock can shorten, and sums that outlast a takeover.
+- [figures-0.11](figures-0.11.md): The raw runs of 0.11.0 on one machine, beside earlier releases.
 - [outside-checks-0.11](outside-checks-0.11.md): What independent checks of 0.11.0 tried, and found.
 - [release-0.11](release-0.11.md): The checks of the upgrade and of earlier bugs, and how old clients read new slices.
 - [acknowledgements](acknowledgements.md): What frames and readers waited for on one busy machine.

@@ -72,6 +72,7 @@ Half of that thread went into [a new cost of admission](bugs/admission/slow-dete
 | 4 | Passed twice | Failed three times | Passed | Not run |
 
 The leader of 00e9ef5e was about as busy, and in two of those runs 26 and 46% of the requests had no known outcome. What makes it pass was not found. No seed was tried on an idle machine.
+Seeds 1 and 3 then ran once more at 773a6ff6, each with seven cores to itself on a less crowded machine, and kept every promise. That fits the cause, and does not undo their failures.
 
 ## The trials that move a lead
 

@@ -33,7 +33,8 @@ A second reader then saw that a plain slice could still bring a streaked neighbo
 | `make demo`, a wheel and a git URL, on a fresh clone | e00977d9 | Each ran the demo, with the right bytes |
 | The tests of the earlier engines' bytes, of 0.10.0's data, and of the roll from it | ee39a7b4 | All 19 passed |
 | `bugs/run known` | ee39a7b4 | 17 of 18 passed, three at a time. The other is the first below. The nodes under conda's Python were of 68b236d1 |
-| `bugs/run fixed` | 68b236d1 | It has 367 scripts, and **283 were run**, among them all 188 of 0.10.0. Of those, 273 passed at once, and the other ten are below |
+| `bugs/run fixed` | 68b236d1 | Of its 367 scripts, 283 ran here, among them all 188 of 0.10.0. Of those, 273 passed at once, and the other ten are below |
+| The other 84 | 773a6ff6 | 82 passed at once, on 18 cores. The other two are the last below |
 
 `finalize` took 29 s there, with two retries, while other checks filled the cores. It computes the engines' fingerprints anew for each request, which takes 0.4 s of CPU, as in 0.10.0. Whether that was the cause is not known.
 
@@ -53,6 +54,8 @@ None was shown to be a regression. "Busy cores" means that the script passed wit
 | `second_pass_misses_the_deadline` | 52 s, for a deadline of 45 | Busy cores. It has no slack: 00e9ef5e took 44.04 s | Passes, **with 44.97 s** |
 | `restored_frame_stays_lost` | A scan of 3,000 frames a second was not accepted | Probably busy cores. The script does not print the refusal | Passes, at ee39a7b4 |
 | `waiting_scan_called_blocked` | The script raised an error | By [the queue's rule](one-queue.md), the short scan now ends while the first is still sending, and the script prints that one's tail | A copy that waits for the sender passes, at ee39a7b4. The short scan no longer waits in it |
+| `slow_worker_never_backed_up` | Its scan is refused, as it has been since 0.8.0 | A deadline must allow for all computing, which is [a known issue](../docs/known-issues.md) | Not run again. **It fails** |
+| `deadline_reported_kept` | The status gave a tail of 0.26 s, and the script 15.8 | It pauses the ledger 0.7 s after the last frame, when the scan had ended. Its list says that it can be too late | Not run again. **It fails** |
 
 The other second runs were at bdcef296.
 
@@ -65,7 +68,6 @@ A search for repeated runs of six lines found 68 pairs. Five are alike to the le
 
 ## Not verified
 
-- **84 scripts of `fixed` were not run**, for lack of cores: the last 67 of 0.8.0, which have those on bridges and most on access and deadlines, and all 17 of 0.9.0.
-  The others ran before the release's last changes to the queue, the link and the engine.
+- 283 scripts of `fixed` ran before the release's last changes to the queue, the link and the engine.
 - The fixtures were written earlier, by each release. No data was written afresh for this check, but by 00e9ef5e.
 - The roll had no sweeps and no SQLite ledger, and its detectors were stand-ins.

@@ -67,6 +67,9 @@ A group's files are now synced eight at a time.
 **Seed 453 of the release was the judge's fault.** A paused leader held up the cancelling of a series that had all its flats and no projection, so it stalled and rightly listed nothing.
 The rule for scans wanted all its possible projections listed. It now counts the frames that such a series was to send.
 
+**Seed 465 of the release still fails, by a fault of the simulated operator.** Its backup was taken while the only worker was drained, so the restore brought that drain back.
+The scan waits, and its status says why. The operator should undrain after a restore, but a further request would change the course of every seed with a rebuild, and it was too late to run those again.
+
 ## What no seed does yet
 
 - Re-runs of a series, events, Zarr, links that expire, and upgrades.

@@ -19,9 +19,9 @@ Commit 00e9ef5e counts as 0.10.0. `fourier-10` and cluster version 8 are this re
 | **[The simulator](simulator.md) and CI** | | |
 | A minute of 12 nodes in 10 s of a core | 8.7 s with 12 scans, and **15.9** with 30 | It runs the real nodes and engine. The cores were crowded |
 | It finds 15 of 20 earlier bugs | **Not tried.** Of five safeguards that its authors took out, it missed one | It takes hundreds of seeds for each bug |
-| 10,000 seeds pass on the final code | **610 ran on it**, with CI's 300, and some 3,000 on earlier commits. [Two failed](simulator-finds.md), by faults of the judge and of the simulated operator | They take about 55 core-hours |
+| 10,000 seeds pass on the final code | **610 ran just before its last fix**, with CI's 300, and some 3,000 on earlier commits. [Two failed](simulator-finds.md), by faults of the judge and of the simulated operator | They take about 55 core-hours |
 | System tests move to it | **12 cases**. A blocking test now moves with one line | Each must first be seen to fail without its feature |
-| CI takes 20 minutes, and passes three times in a row | 19.5 minutes at 235cd4f2, **without the installing**. It passed there, and [had failed by chance](steady-tests.md) in most runs before. **Three in a row were not run** | Some 2,000 tests still start processes |
+| CI takes 20 minutes, and passes three times in a row | 19.5 minutes at 235cd4f2, **without the installing**. It passed there, and [had failed by chance](steady-tests.md) in most runs before. The next run found [a rare bug](bugs/upkeep/manifest-with-one-copy-in-the-archive.md), now mended. **Three in a row were not run** | Some 2,000 tests still start processes |
 | **The tail, on 64 workers, in seconds** | | [What each waits for](where-the-time-goes.md#the-fifth-question) |
 | Half a turn: 1.5 | **1.97**. 0.10.0 took 3.99, and Dask 16.25 | Closing takes 0.8 s, and the last worker 0.35 more |
 | Its first look: 0.5 | **0.97**. 0.10.0 took 3.84 | The centre comes after 0.3 s |

@@ -617,6 +617,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [lost-manifest-advises-a-rerun](upkeep/lost-manifest-advises-a-rerun.md): A scan without a manifest advised a re-run that is refused
 - [lost-manifest-is-repaired-for-ever](upkeep/lost-manifest-is-repaired-for-ever.md): A scan without a manifest was under repair for ever
 - [lost-slice-of-0.8-stays-lost](upkeep/lost-slice-of-0.8-stays-lost.md): A lost slice of a wide scan of 0.8.0 stayed lost
+- [manifest-with-one-copy-in-the-archive](upkeep/manifest-with-one-copy-in-the-archive.md): A killed leader left a manifest with one copy in the archive
 - [many-forgotten-scans-hang-a-drain](upkeep/many-forgotten-scans-hang-a-drain.md): With over 50 forgotten scans, a takeover hung the drain of a dead store that had none
 - [medium-error-is-not-damage](upkeep/medium-error-is-not-damage.md): A damaged copy counted as sound, and one read error held up everything else
 - [missing-copy-waits-for-grace](upkeep/missing-copy-waits-for-grace.md): A copy that was gone waited for another holder's grace

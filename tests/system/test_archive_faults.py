@@ -1,5 +1,6 @@
 """The archive's file system is swapped, hangs, rots or goes away."""
 
+import asyncio
 import contextlib
 import os
 import shutil
@@ -10,7 +11,10 @@ from pathlib import Path
 import pytest
 import requests
 
+from slicefarm.blobs.client import Stores
+from slicefarm.coordinator.manifests import ManifestWriter
 from slicefarm.store.keeping.recent import _RECENT_S
+from tests.simulated import simulated
 from tests.system.farm import found_in, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_loss import flip, restart, settled
@@ -40,6 +44,32 @@ def test_an_archive_that_is_replaced_half_way_loses_nothing(start_farm, tmp_path
         pixels = [file for file in found_in(tree, "*/*.*.*") if not file.name.startswith("manifest.")]
         assert len(pixels) == len(scan.slots) + scan.rows
     eventually(lambda: len(found_in(folder, "*/manifest.*")) == 1)
+
+
+@simulated()
+def test_a_manifest_gets_its_second_copy_if_its_leader_dies_after_the_first(start_farm, tmp_path, monkeypatch):
+    farm = start_farm(archive_dir=(folder := tmp_path / "archive"))
+    farm.run(scan := random_scan())
+    write, check, halted = ManifestWriter._write_to_archive, Stores.check_archive, []
+
+    def write_another_first(manifests, scan, values):
+        return write(manifests, scan, values if halted else {**values, "salt": b"other"})
+
+    async def halt_at_the_first(stores, store, request):
+        if not halted and any(blob.startswith("manifest.") for blob in request.blobs):
+            halted.extend(request.blobs)
+            await asyncio.Event().wait()
+        return await check(stores, store, request)
+
+    monkeypatch.setattr(ManifestWriter, "_write_to_archive", write_another_first)
+    monkeypatch.setattr(Stores, "check_archive", halt_at_the_first)
+    archive(farm, scan)
+    eventually(lambda: halted)
+    farm.kill("coordinator-0")
+    farm.restart("coordinator-0")
+    archived(farm, scan)
+    first, second = ({it.name for it in found_in(tree, "*/manifest.*")} for tree in (folder, folder / "second-copies"))
+    assert first == second > set(halted)
 
 
 @contextlib.contextmanager

@@ -74,7 +74,9 @@ def has_layers(blobs):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("releases", ["0.4.0", "0.5.0", "0.4.0-0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "0.10.0"])
+@pytest.mark.parametrize(
+    "releases", ["0.4.0", "0.5.0", "0.4.0-0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "0.10.0", "0.11.0"]
+)
 def test_answers_last_through_an_interrupted_upgrade_and_two_restarts(tmp_path, releases):
     (fixture,) = Path(__file__).parent.glob(f"kinds-{releases}.*")
     shutil.unpack_archive(fixture, folder := tmp_path / "cluster")
@@ -82,7 +84,7 @@ def test_answers_last_through_an_interrupted_upgrade_and_two_restarts(tmp_path, 
     if "0.6.0" <= releases <= "0.8.0":
         assert has_layers(copy.read_bytes() for copy in copies_in(folder / "store-0") if "slices" in copy.name)
         assert has_layers(file.read_bytes() for file in folder.glob("archive/*/slices.*"))
-    (kill_while_finalising if releases in ("0.9.0", "0.10.0") else kill_while_upgrading)(folder)
+    (kill_while_finalising if releases in ("0.9.0", "0.10.0", "0.11.0") else kill_while_upgrading)(folder)
     with reopened(folder) as farm:
         assert farm.get("/v1/cluster/versions").json()["version"] == KNOWN.newest
         found = all_answers(farm)

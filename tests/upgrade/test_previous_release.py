@@ -20,7 +20,7 @@ from tests.system.rolling import beamline, restart
 from tests.upgrade.test_rolling import stamps
 from tests.waiting import eventually
 
-COMMIT, VERSION = "00e9ef5e", 7
+COMMIT, VERSION = "fa44c2a7", 8
 
 
 @pytest.fixture

@@ -13,7 +13,7 @@ from slicefarm.blobs.slices import unpack_slice
 from slicefarm.engine import Threads, reconstruct
 from slicefarm.model.blanks import skipping_blanks
 from slicefarm.model.config import WorkerSettings
-from slicefarm.model.engines import VERSIONS
+from slicefarm.model.engines import version_at
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import ScanNews, Usage, WorkerOrders
 from slicefarm.model.recipe import Origin, Rerun, Sweep
@@ -105,7 +105,7 @@ class Workshop(contextlib.ExitStack):
     async def take(self, positions, with_center=False):
         """Hears that these frames are saved, and does all that it can."""
         frames, center = [(each, self.made.record(each)) for each in positions], self.made.axis if with_center else None
-        fields = {"origin": self._origin, "center": center, "engine": VERSIONS[KNOWN.newest]}
+        fields = {"origin": self._origin, "center": center, "engine": version_at(KNOWN.newest)}
         news = ScanNews("a", self.settings, frames, ("", 0), [], [], {}, **fields)
         while True:
             tasks = [task for task in self._tasks if set(task.rows) - self.slices.keys()]

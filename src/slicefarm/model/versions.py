@@ -16,6 +16,7 @@ version by *finalising* the upgrade. Versions are numbered like the formats of f
     A scan may have corrections, such as steps. Leaders count usage, and scans may expire.
     A standby appeals to a leader that nodes cannot reach. Reports leave out long lists that have not changed.
     This is release 0.11.0.
+9   This is release 0.12.0.
 """
 
 from typing import NamedTuple
@@ -35,7 +36,7 @@ class Span(NamedTuple):
         return f"version {self.newest}" if self.oldest == self.newest else f"versions {self.oldest} to {self.newest}"
 
 
-KNOWN = Span(6, 8)
+KNOWN = Span(6, 9)
 PARTS_OF_SERIES = 7
 EDITIONS_OF_LINKS = 7
 SECOND_RECEIPTS = 8

@@ -76,6 +76,22 @@ def test_two_versions_of_a_slice_fail_the_scan_and_set_no_worker_aside():
     assert len(stage.farm.fleet.healthy_workers()) == 2
 
 
+def test_a_second_version_of_a_complete_scan_s_slice_raises_an_alarm_and_a_lasting_warning():
+    answer(stage := Stage(), found(), found())
+    stage.save(scan := stage.accept("g/a", ASKED))
+    for row in range(ASKED.slices):
+        stage.result("w0", scan, row, engine=scan.header.engine)
+    assert scan.state == "complete" and not scan.status().warnings
+    stage.result("w1", scan, 5, digest="d2", engine=scan.header.engine)
+    assert "the steps smooth gave one in two versions" in scan.status().warnings[0]
+    assert scan.recipe().warnings == scan.status().warnings
+    stage.wait(1.1)
+    stage.land_writes()
+    stage.fail_over()
+    assert [it.name for it in stage.farm.logbook.recent("wrong_result")] == ["w1"]
+    assert stage.farm.catalog.header("g/a").doubt == scan.status().warnings[0]
+
+
 @pytest.mark.parametrize("correction", [{"steps": ["a"]}, {"beam_hardening": (2,)}, {"ring_method": "sorting"}])
 def test_corrections_wait_for_the_cluster_s_version(correction):
     stage = Stage()

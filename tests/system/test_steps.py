@@ -6,7 +6,9 @@ import re
 import shlex
 import sys
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.parse import quote
 
 import h5py
 import numpy as np
@@ -227,3 +229,40 @@ def test_watch_sends_a_file_with_steps_once(installed, farm_of_one, tmp_path, mo
         succeeds("watch", folder, "--group", "g", "--once", "--step", "flip", "--cluster", farm_of_one.file)
     with Client.from_file(farm_of_one.file) as client:
         assert client.volume("g/rock").tobytes() == np.load(tmp_path / "alone.npy").tobytes()
+
+
+def test_a_request_s_odd_steps_are_refused_or_cleaned_at_the_door(installed, farm_of_one):
+    farm, installed = farm_of_one, {"version": "1", "stage": "slice", "margin_rows": 0, "sizes": [1, 1, 2**64]}
+    farm.run(scan := random_scan())
+    deep = {"name": "flip", "values": {"x": json.loads("[" * 600 + "]" * 600)}}
+    for path, body in (("tests/odd", scan.settings), (f"{scan.name}/reruns/odd", {})):
+        for step in (deep, "flip:" + "a." * 200_000 + "a=1"):
+            assert problem_code(farm.ask("PUT", f"/v1/scans/{path}", json=body | {"steps": [step]}), 422) == "invalid"
+    rerun(farm, scan, "flipped", steps=[{"name": "flip", "installed": installed}])
+    farm.check(flipped := as_if_sent(scan, "flipped", steps=["flip"]))
+    assert recipe(farm, flipped)["origin"]["asked"]["steps"] == [{"name": "flip"}]
+
+
+def test_a_token_that_is_revoked_during_a_trial_declares_nothing(installed, farm_of_one, tmp_path):
+    farm, gate = farm_of_one, tmp_path / "gate"
+    token = farm.ask("PUT", "/v1/tokens/g/t1", json={}).json()["token"]
+    settings = random_scan(steps=[f'gated:gate="{gate}"']).settings
+    with ThreadPoolExecutor(1) as pool:
+        headers = {"Authorization": f"Bearer {token}"}
+        sent = pool.submit(farm.ask, "PUT", "/v1/scans/g/late", json=settings, headers=headers)
+        eventually(gate.exists)
+        assert farm.ask("DELETE", "/v1/tokens/g/t1").ok
+        gate.write_text("open")
+        assert sent.result().status_code == 401
+    assert farm.ask("GET", "/v1/scans/g/late").status_code == 404
+
+
+def test_a_user_s_text_reaches_the_terminal_without_its_codes(installed, farm_of_one, monkeypatch):
+    farm, title = farm_of_one, "\x1b]0;title\x07"
+    monkeypatch.setenv("SLICEFARM_CLUSTER", str(farm.file))
+    assert farm.ask("PUT", f"/v1/scans/g/{quote(title, safe='')}", json={}).status_code == 422
+    farm.open(scan := random_scan(steps=[{"name": "quoting", "values": {"text": title}}]))
+    farm.send(scan, scan.slots)
+    farm.wait(scan, "failed")
+    for shown in (slicefarm("scans").stdout, refusal("rerun", scan.name, "again")):
+        assert ascii(title)[1:-1] in shown and "\x1b" not in shown

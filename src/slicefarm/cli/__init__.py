@@ -23,6 +23,7 @@ from slicefarm.cli import (
     upkeep,
     watch,
 )
+from slicefarm.cli.reports import printable
 from slicefarm.model.errors import Problem
 
 app = typer.Typer(
@@ -77,13 +78,18 @@ def main() -> None:
     try:
         app(prog_name="slicefarm")
     except Problem as problem:
-        sys.exit(f"Error: {problem}")
+        _fail(str(problem))
     except OSError as error:
         if error.filename is None:
             raise
-        sys.exit(f"Error: Cannot use {error.filename}: {error.strerror}.")
+        _fail(f"Cannot use {error.filename}: {error.strerror}.")
     finally:
         gc.freeze()  # Spares the tenth of a second in which Python would collect every module on its way out.
+
+
+def _fail(text: str) -> None:
+    """It may quote a user's text, such as a step's value."""
+    sys.exit("Error: " + "\n".join(map(printable, text.split("\n"))))
 
 
 def _interrupt(*_: object) -> None:

@@ -54,7 +54,7 @@ def scan_table(listed: ScanList) -> str:
 
 
 def refusal_line(refusal: Refusal) -> str:
-    return f"{refusal.name} was refused at {local_time(refusal.at)}: {printable(refusal.detail)}"
+    return printable(f"{refusal.name} was refused at {local_time(refusal.at)}: {refusal.detail}")
 
 
 def bare_report(scan: str, status: ScanStatus) -> str:

@@ -117,6 +117,8 @@ class Header(msgspec.Struct, frozen=True):
     flats_from: str | None = None
     reason: str | None = None
     """Why it failed."""
+    doubt: str | None = None
+    """Why its published slices may be wrong."""
     size_bytes: float = 0
     """About how much one copy of it takes on the stores, or will take. It counts against its group's share."""
     reserved_bytes: int = 0

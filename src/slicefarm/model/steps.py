@@ -1,5 +1,6 @@
 """A beamline's own steps: how a scan asks for them, and what is recorded of the code that was found installed."""
 
+import functools
 import json
 import re
 import tomllib
@@ -15,7 +16,7 @@ Stage = Literal["projection", "sinogram", "slice"]
 Code = tuple[str, str, str]
 """A step's name, its version and its digest. Code may be replaced without a new version."""
 
-MOST_STEPS, MOST_VALUES_BYTES = 16, 10_000
+MOST_STEPS, MOST_VALUES_BYTES, MOST_DEPTH = 16, 10_000, 32
 BLOCK_ROWS = 8
 """A step on projections gets the volume's rows in such blocks, so that no task's shape can show in a slice."""
 FAILED = "step_failed"
@@ -48,7 +49,7 @@ class Installed(msgspec.Struct, frozen=True, kw_only=True):
     """The time of one call, and what the engine adds up in that time."""
 
 
-class Step(msgspec.Struct, frozen=True, eq=False, omit_defaults=True, forbid_unknown_fields=True):
+class Step(msgspec.Struct, frozen=True, eq=False, dict=True, omit_defaults=True, forbid_unknown_fields=True):
     """Two are equal if they ask for the same, whatever was found installed."""
 
     name: str
@@ -64,7 +65,7 @@ class Step(msgspec.Struct, frozen=True, eq=False, omit_defaults=True, forbid_unk
         except (TypeError, ValueError, OverflowError, RecursionError) as error:
             raise invalid(f"Step {self.name!r} takes only finite numbers, text, lists and tables: {error}.") from None
         if not is_small:
-            raise invalid(f"The values of step {self.name!r} may take {MOST_VALUES_BYTES:,} characters.")
+            raise _too_long(self.name)
 
     @classmethod
     def of(cls, given: "Step | str | dict[str, Any]") -> "Step":
@@ -72,11 +73,26 @@ class Step(msgspec.Struct, frozen=True, eq=False, omit_defaults=True, forbid_unk
         if not isinstance(given, str):
             return given if isinstance(given, Step) else msgspec.convert(given, Step)
         name, _, values = given.partition(":")
+        if len(values) > MOST_VALUES_BYTES:  # A dotted key takes time by the square of its length.
+            raise _too_long(name)
         try:
-            return cls(name.strip(), tomllib.loads(f"values = {{{values}}}")["values"])
-        except (tomllib.TOMLDecodeError, RecursionError):
+            (table,) = tomllib.loads(f"values = {{{values}}}").values()
+            return cls(name.strip(), table).as_asked()
+        except (ValueError, RecursionError):
             example = """'smooth:width=2.5,edge="wrap"'"""
             raise invalid(f"Cannot read the step {given[:100]!r}. Its values are TOML, as in {example}.") from None
+
+    def as_asked(self) -> "Step":
+        """What is kept of a request's step. Stored ones may be nested deeper."""
+        level: list[Any] = [self.values]
+        for _ in range(MOST_DEPTH):
+            lists = (it.values() if isinstance(it, dict) else it for it in level)
+            level = [inner for it in lists for inner in it if isinstance(inner, dict | list | tuple)]
+        if level:
+            raise invalid(f"The values of step {self.name!r} may be nested {MOST_DEPTH} deep.")
+        if not all(str(key).isprintable() for key in self.values):
+            raise invalid(f"The keys of step {self.name!r} may have only printable characters.")
+        return Step(self.name, self.values) if self.installed else self
 
     @property
     def found(self) -> Installed:
@@ -87,7 +103,7 @@ class Step(msgspec.Struct, frozen=True, eq=False, omit_defaults=True, forbid_unk
     def code(self) -> Code:
         return self.name, self.found.version, self.found.digest
 
-    @property
+    @functools.cached_property
     def _values_json(self) -> str:
         return json.dumps(self.values, sort_keys=True, allow_nan=False)
 
@@ -95,7 +111,7 @@ class Step(msgspec.Struct, frozen=True, eq=False, omit_defaults=True, forbid_unk
         return isinstance(other, Step) and (self.name, self._values_json) == (other.name, other._values_json)
 
     def __hash__(self) -> int:
-        return hash(self.name)
+        return hash((self.name, self._values_json))
 
     def __repr__(self) -> str:
         values = ",".join(f"{key}={json.dumps(value, ensure_ascii=False)}" for key, value in self.values.items())
@@ -108,6 +124,10 @@ class Trial(msgspec.Struct, frozen=True):
     id: str
     steps: tuple[Step, ...]
     sizes: Sizes
+
+
+def _too_long(name: str) -> Problem:
+    return invalid(f"The values of step {name[:100]!r} may take {MOST_VALUES_BYTES:,} characters.")
 
 
 def failed(step: Step, what: str) -> Problem:

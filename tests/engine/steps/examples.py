@@ -62,6 +62,20 @@ def stuck(data, pid_file):
     return slow(data, 3600)
 
 
+@step("slice")
+def gated(data, gate):
+    """It makes that file, and waits until something is written there."""
+    Path(gate).open("a").close()
+    while not Path(gate).read_text():
+        time.sleep(0.01)
+    return data
+
+
+@step("slice")
+def quoting(data, text):
+    raise ValueError(text)
+
+
 def _faulty(stage):
     @step(stage)
     def faulty(data, how, spares_sample=False):

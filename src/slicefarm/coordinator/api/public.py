@@ -7,6 +7,8 @@ import asyncio
 import contextlib
 import secrets
 import time
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 from aiohttp import web
 from msgspec import UNSET
@@ -44,10 +46,21 @@ from slicefarm.model.old_formats import (
 )
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.scan import ScanSettings, scan_name
+from slicefarm.model.steps import Step
 from slicefarm.model.summaries import is_shortened, unpack_gaps
 from slicefarm.model.versions import ACCOUNTS, ACQUISITIONS, CORRECTIONS, PARTS_OF_SERIES
 from slicefarm.net.calls import handshake_of
-from slicefarm.net.server import GROUP, SCAN_PATH, json_response, parse, read_json, requested_scan
+from slicefarm.net.server import (
+    GROUP,
+    SCAN_PATH,
+    json_response,
+    parse,
+    read_json,
+    requested_scan,
+    require_still_in_force,
+)
+
+_Asking = TypeVar("_Asking", ScanSettings, Rerun)
 
 _PUBLICATIONS_A_PAGE = 2048
 _ASKS_FOR_TRIALS, _TRIALS_EVERY_S = 50, 0.1
@@ -62,7 +75,7 @@ def _listing_refusals(handler: TermHandler) -> TermHandler:
         asked = request.match_info
         name = f"{asked['group']}/{asked.get('rerun', asked['name'])}"
         try:
-            response = await _once_steps_are_tried(handler, term, request)
+            response = await handler(term, request)
         except Problem as problem:
             if problem.status < 500 and not _is_dry_run(request):
                 term.farm.logbook.add("refused", name, problem.detail, problem.code, problem.extra)
@@ -76,23 +89,35 @@ def _listing_refusals(handler: TermHandler) -> TermHandler:
     return handle
 
 
-async def _once_steps_are_tried(handler: TermHandler, term: Term, request: web.Request) -> web.Response:
+def _as_asked(body: _Asking) -> _Asking:
+    return replace(body, steps=tuple(Step.of(step).as_asked() for step in body.steps)) if body.steps else body
+
+
+async def _once_steps_are_tried(term: Term, answer: Callable[[], Awaitable[web.Response]]) -> web.Response:
     for _ in range(_ASKS_FOR_TRIALS):
         try:
-            return await handler(term, request)
+            return await answer()
         except Problem as problem:
             if problem.code != UNDER_WAY:
                 raise
         await term.changed(UNDER_WAY, _TRIALS_EVERY_S)
-    return await handler(term, request)
+    return await answer()
 
 
 @_listing_refusals
 async def put_scan(term: Term, request: web.Request) -> web.Response:
-    farm, name, opening = term.farm, requested_scan(request), await read_json(request, Opening)
-    settings = opening.settings
+    name, opening = requested_scan(request), await read_json(request, Opening)
+    settings = _as_asked(opening.settings)
+    return await _once_steps_are_tried(term, lambda: _open_scan(term, request, name, settings, opening.acquisition))
+
+
+async def _open_scan(
+    term: Term, request: web.Request, name: str, settings: ScanSettings, acquisition: str | None
+) -> web.Response:
+    farm = term.farm
     if settings.earlier_projections or settings.absent_projections:
         require_version(term, PARTS_OF_SERIES, "A series with earlier_projections or absent_projections")
+    await require_still_in_force(request)
     dry_run, tail_s, new = _is_dry_run(request), None, not await term.entry(name)
     if new and dry_run:
         tail_s = farm.accepting.dry_run_requested(name, settings)
@@ -108,7 +133,7 @@ async def put_scan(term: Term, request: web.Request) -> web.Response:
     entry = farm.catalog.entry(name)
     accepted = farm.placing.ingest(farm.catalog.in_memory(entry.header.id) if entry else None)
     if entry and entry.header.binds and not dry_run:
-        acquisition = opening.acquisition or secrets.token_hex(16)
+        acquisition = acquisition or secrets.token_hex(16)
         urls = [url + prefix_of(acquisition) for url in accepted.ingest]
         accepted = replace(accepted, ingest=urls, acquisition=acquisition)
     return json_response(replace(accepted, expected_tail_s=tail_s), 201 if new else 200)
@@ -119,10 +144,14 @@ async def put_rerun(term: Term, request: web.Request) -> web.Response:
     name = scan_name(request.match_info["group"], request.match_info["rerun"])
     if _is_dry_run(request):
         raise invalid("A re-run has no dry run.")
-    asked = await read_json(request, Rerun)
+    asked = _as_asked(await read_json(request, Rerun))
     asked.require_one_sweep()
     if handshake_of(term.stores.session).version < CORRECTIONS:
         asked = asked.as_in_0_10()
+    return await _once_steps_are_tried(term, lambda: _open_rerun(term, request, name, asked))
+
+
+async def _open_rerun(term: Term, request: web.Request, name: str, asked: Rerun) -> web.Response:
     source, new = await scan_of(term, request), False
     keeps_lender = asked.flats_from is None
     centered = source if source.origin and keeps_center(source, asked) else None
@@ -164,6 +193,7 @@ async def _accept_rerun(
         await term.series.learn_all_gaps(source)
     if (archived := [each for each in sources if each.header.in_archive]) and not term.farm.config.capacities:
         await term.archive_timer.require_rate(await term.series.with_projections(archived[0]))
+    await require_still_in_force(request)
     new = not await term.entry(name)
     for each in sources:
         term.farm.catalog.header(each.name)  # It may have been deleted meanwhile.

@@ -140,6 +140,11 @@ class Publishing:
             text = f"Slice {second.row} came out in two versions, so one of the steps {names} is not deterministic."
             self._notes.add("wrong_result", f"In {scan.name!r}: {text}", logging.ERROR, scan=scan.name)
             scan.failures.verdict = scan.failures.verdict or (None if scan.header.ended else text)
+            worker = self._fleet.workers.get(second.boot)
+            self._logbook.add("wrong_result", worker.report.name if worker else second.boot)
+            if not scan.queued.header.doubt:
+                doubt = f"Published slices may be wrong, since the steps {names} gave one in two versions. Re-run it."
+                self._catalog.change_header(scan.queued, doubt=doubt)
             return
         first = self._fleet.workers.get(scan.publishers.get(second.row, ""))
         maker = repr(first.report.name) if first else "an earlier worker"

@@ -208,6 +208,7 @@ class Queued(Stored):
     def _told(self) -> tuple[Report, list[str]]:
         """The report and the warnings. Headers, lists and orders hold them, so an error here stops none of those."""
         reasons, settings, slices = [self.reason] if self.reason else [], self.volume_settings, self._flawed_of
+        reasons += [self.header.doubt] if self.header.doubt else []
         try:
             report = self.checks.report(settings, self.flaws, slices, self.origin)
             found = warnings_about(settings, self.search, self.flaws, slices, self.origin)

@@ -20,7 +20,7 @@ _ALARMS = {
     ),
     "wrong_result": (
         "Slices from {worker} did not match in the last hour, so published ones may be wrong.",
-        "Check the workers' memory before you restart {them}, and re-run the scan that the log names.",
+        "Re-run the scan that the log names. Unless it blames a step, check the memory before you restart {them}.",
     ),
     "scan_blocked": (
         "Workers get nowhere with {scan}.",

@@ -52,7 +52,7 @@ def test_it_vouches_for_no_ring_removal_no_jittering_repeats_and_no_older_engine
 
 def test_every_earlier_engine_has_the_fingerprint_of_its_release():
     released = [OLDER, PREVIOUS, "fourier-8:0136f608dbdcb70e", "fourier-9:0136f608dbdcb70e"]
-    assert list(engine.fingerprints().values())[:-1] == released
+    assert list(engine.fingerprints().values())[:-1] == [*released, "fourier-10:29514d537fa915de"]
 
 
 @pytest.mark.parametrize(

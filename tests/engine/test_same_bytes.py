@@ -14,7 +14,7 @@ from slicefarm.engine import RunningSum, Threads, fingerprint, instruction_sets,
 from slicefarm.model.scan import FRAME_KINDS, PIXEL_BYTES
 from tests.engine.scans import noisy_scan, slices_of
 
-FINGERPRINT = "fourier-10:29514d537fa915de"
+FINGERPRINT = "fourier-11:29514d537fa915de"
 """If a change alters this, it alters slices: give the engine a new version too."""
 
 

@@ -11,8 +11,12 @@ from slicefarm.model.phase import decay_pixels, phase_margin_in_10
 from slicefarm.model.scan import ScanSettings
 
 
-class AsIn10(ScanSettings, frozen=True):
-    """Settings that go without whatever has changed a slice's bytes since release 0.10.0."""
+class AsIn11(ScanSettings, frozen=True):
+    """Settings that go without whatever has changed a slice's bytes since release 0.11.0."""
+
+
+class AsIn10(AsIn11, frozen=True):
+    """They also go without that release's changes."""
 
     @functools.cached_property
     def phase_rows(self) -> int:
@@ -27,9 +31,9 @@ class AsIn08(AsIn09, frozen=True):
     """They also take the path of narrow scans at any width."""
 
 
-VERSIONS = {4: "fourier-6", 5: "fourier-7", 6: "fourier-8", 7: "fourier-9", 8: "fourier-10"}
+VERSIONS = {4: "fourier-6", 5: "fourier-7", 6: "fourier-8", 7: "fourier-9", 8: "fourier-10", 9: "fourier-11"}
 """By the cluster version from which new scans get them. Anything that changes a slice's bytes needs a new one."""
-_CLASSES = {"fourier-6": AsIn08, "fourier-7": AsIn08, "fourier-8": AsIn09, "fourier-9": AsIn10}
+_CLASSES = {"fourier-6": AsIn08, "fourier-7": AsIn08, "fourier-8": AsIn09, "fourier-9": AsIn10, "fourier-10": AsIn11}
 
 
 def version_at(cluster_version: int) -> str:
@@ -41,13 +45,13 @@ def version_in(fingerprint: str) -> str:
 
 
 def is_earlier(engine: str) -> bool:
-    return version_in(engine) in _CLASSES
+    """Whether it is that of release 0.10.0, or older. Those have no corrections."""
+    return issubclass(_CLASSES.get(version_in(engine), ScanSettings), AsIn10)
 
 
 def as_accepted(engine: str, settings: ScanSettings) -> ScanSettings:
     """No engine up to 0.10.0's rounds by the noise, so the recipe says how it does, and re-runs keep that."""
-    is_as_in_10 = issubclass(_CLASSES.get(version_in(engine), ScanSettings), AsIn10)
-    return replace(settings, tolerance=settings.rms_tolerance) if is_as_in_10 else settings
+    return replace(settings, tolerance=settings.rms_tolerance) if is_earlier(engine) else settings
 
 
 def for_engine(engine: str, settings: ScanSettings) -> ScanSettings:

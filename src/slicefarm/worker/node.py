@@ -251,7 +251,7 @@ class _Worker:
             self._stores.down, self._leader.hold_s = set(orders.stores_down), orders.hold_s
             self._stores.crowded, self._stores.homes = orders.crowding, orders.homes
             self._stores.members.change(orders.members)
-            self._trials.ordered(orders.trials, self.own_test.newest)
+            self._trials.ordered(orders.trials, self.own_test.with_steps)
             self._parts[:0] = self._courier.saved_parts() if orders.term != self._conveyor.term else []
             with self._hops.hearing(lambda: self._conveyor.scans):
                 for task, error in self._conveyor.orders_received(orders).items():
@@ -474,7 +474,7 @@ class _Worker:
 
     def _report(self) -> WorkerReport:
         conveyor, parts, self._parts = self._conveyor, self._parts, []
-        engines = [*self.own_test.engines.values(), *self._trials.engines(self.own_test.newest)]
+        engines = [*self.own_test.engines.values(), *self._trials.engines(self.own_test.with_steps)]
         return WorkerReport(
             name=self._name,
             boot=self._boot,

@@ -5,7 +5,7 @@ import logging
 from collections.abc import Awaitable, Callable
 
 from slicefarm import engine
-from slicefarm.model.engines import VERSIONS
+from slicefarm.model.engines import is_earlier
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.loops import wait_until_set
 
@@ -24,8 +24,9 @@ class OwnTest:
         self._first_engines = self.engines
 
     @property
-    def newest(self) -> str:
-        return self.engines.get(VERSIONS[max(VERSIONS)], "")
+    def with_steps(self) -> list[str]:
+        """The engines that can run steps."""
+        return [engine for engine in self.engines.values() if not is_earlier(engine)]
 
     @property
     def has_failed(self) -> bool:

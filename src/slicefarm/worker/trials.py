@@ -18,12 +18,13 @@ class Trials:
         self._hosts, self._threads = hosts, threads
         self._trials: dict[str, asyncio.Future[_Answer | None]] = {}
 
-    def ordered(self, trials: Sequence[Trial], engine: str) -> None:
+    def ordered(self, trials: Sequence[Trial], engines: Sequence[str]) -> None:
         """An accepted scan's trial has its engine for an id, and is not made again if an earlier one gave that."""
         if not (trials or self._trials):
             return
         known = {key: each for key, each in self._trials.items() if not each.done() or each.result()}
-        known |= {engine_with(engine, steps): self._trials[key] for key, steps in self._passed().items()}
+        for engine in engines:
+            known |= {engine_with(engine, steps): self._trials[key] for key, steps in self._passed().items()}
         loop = asyncio.get_running_loop()
         self._trials = {
             trial.id: known.get(trial.id) or loop.run_in_executor(self._threads, self._answer, trial)
@@ -35,8 +36,8 @@ class Trials:
     def answers(self) -> dict[str, _Answer]:
         return {key: answer for key, each in self._trials.items() if each.done() and (answer := each.result())}
 
-    def engines(self, engine: str) -> list[str]:
-        return [engine_with(engine, steps) for steps in self._passed().values()]
+    def engines(self, engines: Sequence[str]) -> list[str]:
+        return [engine_with(engine, steps) for engine in engines for steps in self._passed().values()]
 
     def _passed(self) -> dict[str, tuple[Step, ...]]:
         return {key: answer for key, answer in self.answers().items() if not isinstance(answer, str)}

@@ -3,7 +3,7 @@
 import pytest
 
 from slicefarm.model.errors import Problem
-from slicefarm.model.lens import Lens
+from slicefarm.model.flips import StoredLens
 from slicefarm.sources.files.geometry_text import read_lens, read_shifts
 
 
@@ -35,6 +35,31 @@ def test_ordinary_ways_of_saving_shifts_work(saved, text):
     assert read_shifts(saved(text)) == ((1.5, -2), (0, 0.25))
 
 
+@pytest.mark.parametrize("mark", ["", "# ", "% "])
+@pytest.mark.parametrize(
+    "titles",
+    ["dy dx", "dY (px),dX (px)", "Y shift,X shift", "yshift,xshift", "offset_y,offset_x", "Δy;Δx", "rows\tcolumns",
+     "columns: dy dx", "Vertical [pixels], Horizontal [pixels]", "deltaY deltaX"],
+)  # fmt: skip
+def test_titles_may_put_the_rows_first(saved, mark, titles):
+    assert read_shifts(saved(f"{mark}{titles}\n-2 1.5\n")) == ((1.5, -2),)
+
+
+@pytest.mark.parametrize(
+    "titles",
+    ["dx (mm),dy (mm)", "dx,dy\num,um", "sx,sy", "# sx sy", "angle,dx", "y,z", "a,b", "# in mm", "# dx dy\ndy,dx",
+     "# first the rows' shift, last the columns'", "dx (deg), dy (deg)"],
+)  # fmt: skip
+def test_titles_that_are_not_understood_are_refused(saved, titles):
+    with pytest.raises(Problem, match=r"Line \d of a.txt, .* titles that are not understood"):
+        read_shifts(saved(f"{titles}\n-2 1.5\n"))
+
+
+@pytest.mark.parametrize("remark", ["# my drift", "# 240 rows, 2 columns", "# pixels of 2 um, by Y. M. Lee", "#"])
+def test_remarks_change_nothing(saved, remark):
+    assert read_shifts(saved(f"{remark}\n1.5 -2\n# dy dx\n")) == ((1.5, -2),)
+
+
 @pytest.mark.parametrize(
     ("text", "why"),
     [
@@ -45,6 +70,7 @@ def test_ordinary_ways_of_saving_shifts_work(saved, text):
         ("1,2\n#N/A,4\n", "Line 2 of a.txt has '#N/A'"),
         ("1,2\n,4\n", "Line 2 of a.txt has ''"),
         ("l.5 2\n1 2\n", "Line 1 of a.txt has 'l.5'"),
+        ("first 1 2\n3 4\n", "Line 1 .* has 3 values"),
         ("x y\n", "has no numbers"),
         ("1 2".encode("utf-16"), "not UTF-8"),
     ],
@@ -58,7 +84,12 @@ def test_other_shifts_are_refused_by_their_line(saved, text, why):
 def test_a_lens_is_read_as_discorpy_saves_it(saved, between):
     values = {"xcenter": 1252.18, "ycenter": 1008.9, "factor0": 1.0002, "factor1": -4.2e-07, "factor2": 0}
     text = "".join(f"{name}{between}{value}\r\n" for name, value in values.items())
-    assert read_lens(saved(text)) == Lens(1252.18, 1008.9, (1.0002, -4.2e-07, 0))
+    assert read_lens(saved(text)) == StoredLens(1252.18, 1008.9, (1.0002, -4.2e-07, 0))
+
+
+def test_a_lens_is_read_from_discorpys_json(saved):
+    text = '{\n "xcenter": 48.3,\n "ycenter": 20,\n "list_fact": [1.0, -2e-4]\n}'
+    assert read_lens(saved(text)) == StoredLens(48.3, 20, (1, -2e-4))
 
 
 @pytest.mark.parametrize(
@@ -71,6 +102,8 @@ def test_a_lens_is_read_as_discorpy_saves_it(saved, between):
         ("xcenter\n", "Line 1 of a.txt has ''"),
         ("1\n2\n3\n", "Line 1 .* is not known"),
         ("", "has no xcenter"),
+        ('{"xcenter": 1, "ycenter": 2}', "JSON.*list_fact"),
+        ('{"a":' + "[" * 100_000, "JSON"),
     ],
 )
 def test_other_lenses_are_refused_by_their_line(saved, text, why):

@@ -109,7 +109,7 @@ def test_moves_in_a_named_system_become_shifts_or_a_helix(h5, system, field):
     found = read(up := "y_translation" if system == "McStas" else "z_translation", STACK_ANGLES * 2e-5)
     assert (found.settings.helical_rows_per_turn, bool(found.settings.shifts_px)) == (-3.6, False)
     assert "moves by -3.6 rows a turn" in found.notes
-    with pytest.raises(Problem, match="--helical"):
+    with pytest.raises(Problem, match=r"not steadily.*--turn"):
         read(up, np.arange(12) % 3 * 1.0)
 
 

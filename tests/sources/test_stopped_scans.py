@@ -156,7 +156,16 @@ def test_rounded_or_measured_angles_may_pass_through_zero(count, jitter):
     assert unlikely_fills(angles, np.arange(count), [0.0]) == []
 
 
-@pytest.mark.parametrize("steps", [1, 2, 5])
+@pytest.mark.parametrize("lacking", [1, 2, 3])
+@pytest.mark.parametrize("way", [1, -1])
+def test_a_scan_from_zero_may_lack_its_next_projections(h5, lacking, way):
+    came = np.delete(np.arange(12), np.s_[1 : 1 + lacking])
+    read = Read(dxchange(h5, data=PROJECTIONS[came], theta=(angles := way * ANGLES[came], "degrees")))
+    assert read.settings.angles_deg == tuple(angles)
+    assert f"leave 0 by {lacking + 1} steps" in read.notes
+
+
+@pytest.mark.parametrize("steps", [0.6, 1.5, 4, 5, -3, -4])
 def test_a_first_zero_that_the_next_angles_do_not_lead_from_is_used_only_if_the_user_says_so(h5, steps):
     with pytest.raises(Problem, match=r"angle 0 to projections 0,.*--trust-angles"):
         Read(dxchange(h5, theta=(angles := np.r_[0, ANGLES[1:] + 15 * steps], "degrees")))

@@ -15,6 +15,7 @@ from slicefarm.cli.flags import Rows, flag_of, metadata_flag, recipe_flags, row_
 from slicefarm.cli.reports import warn
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.flips import upright_for
 from slicefarm.model.metadata import ScanMetadata
 from slicefarm.model.places import even_angles
 from slicefarm.model.recipe import Rerun
@@ -82,6 +83,8 @@ async def rerun(
 
     async def run(one: str) -> None:
         own = replace(asked, angles_deg=await _even_angles(client, one, angle_range)) if angle_range else asked
+        if recipe.keys() & {"shifts_px", "distortion"}:
+            own = replace(own, **upright_for(recipe, (await client.recipe(one)).detector))
         if rows is not None:
             own = replace(own, row_range=row_range(rows, (await client.recipe(one)).detector.volume_rows))
         done = await _run_again(client, one, names[one], own, bars)
@@ -156,7 +159,9 @@ async def sweep(
     pictures = Pictures(folder, f"{scan} ({made.id})", planned, recipe | {"incomplete": incomplete})
     name = keep_as or f"{group}/{own_name[:50]}-sweep-{secrets.token_hex(4)}"
     try:
-        asked = Rerun(**recipe, sweep=planned, incomplete=incomplete, first_projection=first)
+        asked = Rerun(
+            **upright_for(recipe, made.detector), sweep=planned, incomplete=incomplete, first_projection=first
+        )
         with progress_bars() as bars:
             done = await _run_again(client, whole, name, asked, bars)
             await pictures.save_scan(client, done.name, counter(bars, "Pictures"))

@@ -249,8 +249,9 @@ def with_number(settings: Processing, name: str, number: float) -> dict[str, Any
 
 def take_corrections(settings: Changes) -> None:
     """Checks them. A program may give any sequences, and steps as text."""
-    if isinstance(settings.distortion, Mapping):
-        msgspec.structs.force_setattr(settings, "distortion", Lens(**settings.distortion))
+    if isinstance(lens := settings.distortion, Mapping | Lens):
+        fields = lens if isinstance(lens, Mapping) else msgspec.structs.asdict(lens)
+        msgspec.structs.force_setattr(settings, "distortion", Lens(**fields))
     if isinstance(shifts := settings.shifts_px, Iterable):
         try:
             if not isinstance(shifts, tuple) or any(list(map(type, pair)) != [float, float] for pair in shifts[:1]):

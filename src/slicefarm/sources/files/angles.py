@@ -20,7 +20,7 @@ from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.contents import AngleList, Contents, FrameIds, Frames, Rotation
 from slicefarm.sources.files.coverage import covers_all_frames, of_projections, open_coverage
 from slicefarm.sources.files.facts import ids_for_a_range, ids_of
-from slicefarm.sources.files.fills import unlikely_fills
+from slicefarm.sources.files.fills import lacking_after_zero, unlikely_fills
 from slicefarm.sources.files.further_axes import WAYS, WHOLE, Part
 from slicefarm.sources.files.names import may_restart_at
 from slicefarm.sources.files.places import lost_at_the_start, places_in_range, places_of
@@ -224,7 +224,13 @@ class Angles:
     def _refuse_fills(self, angles: AngleList, reading: Reading) -> None:
         if self._choices.trust_angles or self._choices.window:  # A series must have even steps anyway.
             return
-        if places := unlikely_fills(reading.degrees, reading.places, angles.fills):
+        places = unlikely_fills(reading.degrees, reading.places, angles.fills)
+        if places == [reading.places[0]] and (lacking := lacking_after_zero(reading.degrees)):
+            self._contents.notes.append(
+                f"The angles leave 0 by {lacking + 1} steps at once, which is taken as a gap. If the first angle was "
+                "never written instead, add --skip-projections 0."
+            )
+        elif places:
             raise invalid(
                 f"{angles.name} gives the angle {reading.degrees[reading.places == places[0]][0]:g} to projections "
                 f"{runs(places)}, out of step with the others. An angle that was never written reads so. {_ADVICE} "

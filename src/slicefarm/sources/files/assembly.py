@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import statistics
 from collections.abc import Iterable, Mapping
 from pathlib import Path, PurePath
 from typing import Any
@@ -13,6 +12,7 @@ from msgspec.structs import replace
 
 from slicefarm.model.blanks import skipping_blanks
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.flips import STORED_UPRIGHT, flipped_sides, upright
 from slicefarm.model.helix import NAME as HELICAL
 from slicefarm.model.metadata import ScanMetadata, joined
 from slicefarm.model.processing import COUNTING, given, merged, require_within
@@ -29,7 +29,6 @@ from slicefarm.model.scan import (
 )
 from slicefarm.model.selection import runs
 from slicefarm.sources.dxchange import Recorded
-from slicefarm.sources.files.angle_steps import Indexes
 from slicefarm.sources.files.angles import Angles
 from slicefarm.sources.files.choices import FRAME_RANGES, Choices
 from slicefarm.sources.files.contents import AngleList, Contents, Frame, Frames, Stack, listed
@@ -38,8 +37,8 @@ from slicefarm.sources.files.facts import Corrections
 from slicefarm.sources.files.file_scan import FileScan, Level
 from slicefarm.sources.files.further_axes import WHOLE, Part
 from slicefarm.sources.files.hdf5_frames import read_together
+from slicefarm.sources.files.motion import Motion, turning_on
 from slicefarm.sources.files.names import by_series, lateness
-from slicefarm.sources.files.nexus_geometry import STILL_PIXELS
 from slicefarm.sources.files.pixels import are_unsigned, pixel_type
 from slicefarm.sources.files.readings import choose
 from slicefarm.sources.files.series import (
@@ -95,22 +94,21 @@ def assemble(
     readings = pairing.readings()
     pixel_size_um = _pixel_size_um(contents, own.pixel_size_um, choices.pixel_size_um)
     is_picking = not choices.window and bool(choices.pick_projections or choices.turn is not None)
-    is_helical = bool(choices.helical_rows_per_turn or own.helical_rows_per_turn)
-    looks_for_motion = not (
-        choices.as_stored or is_helical or (choices.shifts_px and not contents.helical_rows_per_turn())
-    )
+    first = next(filter(None, stored)).stack
+    motion = Motion(contents, given(choices), first.frame_shape[0], pixel_size_um)
+    looks_for_motion = not (choices.as_stored or recorded)
     if looks_for_motion and choices.window:
-        contents.refuse_motion(pixel_size_um)
+        motion.require_still()
 
     found = {kind: _own_or_given(kind, contents, choices, borrowed) for kind in _REFERENCES}
     kept = {kind: _references(kind, found[kind], contents, kind in borrowed) for kind in _REFERENCES}
     frames: dict[FrameKind, list[Frame]] = {kind: list(kept[kind].values()) for kind in reversed(_REFERENCES)}
-    recipe = given(choices)
+    frames["projections"] = [frame for index in written if (frame := stored[index])]
+    _require_alike(first, frames)
+    corrections = Corrections(frames, choices.as_stored, contents.notes)
+    recipe = upright(given(choices), corrections.flipped_sides, *first.frame_shape)
     if choices.closing_flats:
         recipe["closing_flats"] = _closing(choices.closing_flats, len(found["flats"]), kept["flats"])
-    frames["projections"] = [frame for index in written if (frame := stored[index])]
-    _require_alike(first := next(filter(None, stored)).stack, frames)
-    corrections = Corrections(frames, choices.as_stored, contents.notes)
     unsigned = are_unsigned(frames, contents.notes)
 
     def viewed(some: Iterable[Frame]) -> list[Frame]:
@@ -147,7 +145,8 @@ def assemble(
         recipe["skip_darks"] = (*recipe.get("skip_darks", ()), *range(settings.darks, len(frames["darks"])))
         settings = replace(settings, darks=len(frames["darks"]))
     lost = np.setdiff1d(np.arange(reading.planned), reading.places)
-    notes = [*own_notes, *contents.notes, *reading.notes]
+    notes = [*own_notes, *contents.notes, *reading.notes, *_doubts_of_a_lens(contents, choices)]
+    notes += [STORED_UPRIGHT] * bool(flipped_sides(own_notes))
     if lost.size:
         notes.append(
             f"Incomplete: {len(lost)} of {reading.planned} projections were lost or never taken "
@@ -160,6 +159,9 @@ def assemble(
             others = angles_of(present).readings()
             reading = next((one for one in others if np.array_equal(one.degrees[~blank], reading.degrees)), reading)
     as_taken = pairing.as_taken(reading)  # Re-runs and closing flats go by that order.
+    if len(shifts := recipe.get("shifts_px", ())) == reading.planned > len(as_taken):  # Lost frames have theirs too.
+        recipe["shifts_px"] = tuple(shifts[place] for place in np.sort(reading.places))
+    turned_deg = turning_on(reading.degrees[as_taken], reading.places[as_taken])
     series: dict[str, Any] = {}
     chosen = None
     in_the_file = np.flatnonzero(is_projection)[present if len(reading.places) == len(present) else written]
@@ -172,14 +174,18 @@ def assemble(
         series |= recorded_steps(own.series or {}, choices, places)
     elif is_picking:
         chosen = in_the_file[as_taken[chosen_projections(reading.degrees[as_taken], recipe)]]
-        moves = looks_for_motion and _moves_beside(chosen, contents, pixel_size_um, notes)
+        if looks_for_motion and not choices.helical_rows_per_turn:
+            motion.require_still(chosen)
+        elif looks_for_motion:
+            recipe |= motion.settings(in_the_file[as_taken], turned_deg)
+        moves = looks_for_motion and not choices.helical_rows_per_turn and motion.moves_at_all()
         if moves or len(as_taken) > LONG_FILE:
-            as_taken = as_taken[one_volume(reading.degrees[as_taken], frames, recipe, notes)]
+            cut = one_volume(reading.degrees[as_taken], frames, recipe, notes)
+            as_taken, turned_deg = as_taken[cut], turned_deg[cut]
     elif looks_for_motion:
-        recipe |= _recorded_moves(in_the_file[as_taken], reading.degrees[as_taken], contents, settings, notes)
-    degrees = reading.degrees[as_taken]
-    if is_helical or recipe.get(HELICAL):  # An encoder may start again at each turn.
-        degrees = np.unwrap(degrees, period=360)
+        recipe |= motion.settings(in_the_file[as_taken], turned_deg)
+    notes += motion.notes
+    degrees = turned_deg if recipe.get(HELICAL, own.helical_rows_per_turn) else reading.degrees[as_taken]
     blanks = [settings.position("flats", k) for k, flat in enumerate(frames["flats"]) if flat.is_blank()]
     is_blank = np.zeros(len(as_taken), bool)
     if len(reading.places) == len(present):
@@ -214,37 +220,13 @@ def assemble(
     return scan
 
 
-def _recorded_moves(
-    chosen: Indexes, degrees: np.ndarray, contents: Contents, settings: ScanSettings, notes: list[str]
-) -> dict[str, Any]:
-    """Refuses any other motion. A sample that rises by much of the view is in a helical scan."""
-    shifts, noted = contents.shifts_px(settings.pixel_size_um, chosen), len(contents.notes)
-    rise, turns = contents.helical_rows_per_turn(), (np.unwrap(degrees, period=360) - degrees[0]) / 360
-    if shifts is not None and 4 * np.ptp(shifts[:, 1]) > settings.rows and np.ptp(turns):
-        rise = round(statistics.linear_regression(turns.tolist(), shifts[:, 1].tolist()).slope, 4)
-        shifts[:, 1] = (shifts[:, 1] - rise * turns).round(4) + 0
-    helix = {HELICAL: rise} if rise else {}
-    notes += [f"The file records a helical scan, in which the picture moves by {rise or 0:g} rows a turn."] * len(helix)
-    if helix and (shifts is None or np.ptp(shifts, axis=0).max() <= STILL_PIXELS):
-        return helix
-    if shifts is None or 4 * np.ptp(shifts[:, 1]) > settings.rows:
-        contents.refuse_motion(settings.pixel_size_um)
-        notes += contents.notes[noted:]
-        return {}
-    notes.append(f"The sample's recorded moves, of up to {np.abs(shifts).max():.3g} pixels, are undone.")
-    return helix | {"shifts_px": shifts.tolist()}
-
-
-def _moves_beside(chosen: Indexes, contents: Contents, pixel_um: float | None, notes: list[str]) -> bool:
-    """Whether the sample is elsewhere in other projections, which no re-run may then mix with the chosen ones."""
-    noted = len(contents.notes)
-    contents.refuse_motion(pixel_um, chosen)
-    notes += contents.notes[noted:]
-    try:
-        contents.refuse_motion(pixel_um)
-    except Problem:
-        return True
-    return False
+def _doubts_of_a_lens(contents: Contents, choices: Choices) -> list[str]:
+    """Nothing records which part of the sensor a lens was measured on."""
+    column, row = contents.region_corner()
+    return [
+        f"The frames begin at column {column:g} and row {row:g} of the sensor. The lens's centre is counted from their "
+        "corner, so if it was measured on the whole sensor, take those from its xcenter and ycenter."
+    ] * bool(choices.distortion and (column or row))
 
 
 def _present(name: str, stored: Frames, choices: Choices) -> list[int]:

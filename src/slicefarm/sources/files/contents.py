@@ -6,7 +6,7 @@ import os
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path, PurePath
-from typing import Any, NamedTuple, Protocol
+from typing import Any, Literal, NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -174,6 +174,24 @@ class NameField:
     """Whether `deg` follows anywhere, as it does the 7 of `0007_25deg`, which may mean 7.25 degrees."""
 
 
+class Move(NamedTuple):
+    """One of the sample's recorded translations."""
+
+    name: str
+    places: NDArray[np.float64]
+    """At each projection. They rise as the picture moves towards lower columns or rows."""
+    unit_um: float | None
+    way: Literal["across", "along", "beam"] | None
+    """Across the rotation axis, along it, or along the beam. None if the file does not say."""
+    remedy: str = ""
+    """How the file could say it, as the end of a sentence."""
+
+    @property
+    def travel(self) -> float:
+        known = self.places[np.isfinite(self.places)]
+        return float(np.ptp(known)) if known.size else 0
+
+
 class Contents:
     """One scan of a file. A part is looked at only when it is asked for, so a part that is replaced may be broken."""
 
@@ -250,16 +268,17 @@ class Contents:
     def name_fields(self) -> list[NameField]:
         return []
 
-    def shifts_px(self, pixel_um: float | None, chosen: Indexes) -> NDArray[np.float64] | None:
-        """How far the picture has moved in these projections, if the file says that it has, and just how."""
-        return None
+    def moves(self, chosen: Indexes | None) -> list[Move]:
+        """The translations that change during the `chosen` projections, or all."""
+        return []
 
     def helical_rows_per_turn(self) -> float | None:
-        """If the file gives that very number."""
+        """If the file gives that very number. It is refused if it is helical and gives none."""
         return None
 
-    def refuse_motion(self, pixel_um: float | None, chosen: Indexes | None = None) -> None:
-        """If the file says that the sample moved, and did not only turn, during the `chosen` projections or all."""
+    def region_corner(self) -> tuple[float, float]:
+        """The sensor's column and row at which the frames begin."""
+        return 0, 0
 
     def level(self, kind: FrameKind) -> float | None:
         """The constant that stands in for absent flats or darks."""
@@ -267,6 +286,10 @@ class Contents:
 
     def pixel_size_um(self) -> float | None:
         return None
+
+    def pixel_aspect(self) -> float:
+        """A pixel's height over its width."""
+        return 1
 
     def optics(self) -> dict[str, float]:
         """`energy_kev` and `distance_mm`, as far as the file gives them with their units."""

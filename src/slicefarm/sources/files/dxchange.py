@@ -25,6 +25,7 @@ _LEVELS = {  # Here and for the rotation, APS has shortened the names over the y
     "darks": ("/process/acquisition/dark_fields/dark_field_value", "/process/acquisition/dark_fields/value"),
 }
 _SCAN_TYPE, _HELIX = "/process/acquisition/scan_type", "/process/acquisition/pixels_y_per_360_deg"
+_REGION = "/measurement/instrument/detector/roi"
 _WHEN = "_pre", "", "_post"
 """As in `data_white_pre`, for flats from before the projections."""
 _PIXEL_SIZES = (  # The detector's plain pixel_size is the camera's, before the optics.
@@ -97,24 +98,19 @@ class Dxchange(Contents):
         number = self._number(f"{group}/number", f"{group}/num_{word}_fields")
         return None if times is None or number is None or not 0 <= number <= MAX_ANGLES else times * int(number)
 
-    def refuse_motion(self, pixel_um: float | None, chosen: Indexes | None = None) -> None:
-        if self.helical_rows_per_turn():
-            raise invalid(
-                f"{_SCAN_TYPE} says that the scan is helical, so it is one volume of all its projections. {AS_STORED}"
-            )
-        if self._is_helical:
+    def helical_rows_per_turn(self) -> float | None:
+        """tomoscan gives how far the stage rises, which moves the picture towards lower rows."""
+        if hdf5.text(hdf5.get(self._file, _SCAN_TYPE)).lower() != "helical":
+            return None
+        if not (rise := self._number(_HELIX)):
             raise invalid(
                 f"{_SCAN_TYPE} says that the scan is helical, but {_HELIX} has no number. "
                 f"Give --helical-rows-per-turn. {AS_STORED}"
             )
+        return -rise
 
-    def helical_rows_per_turn(self) -> float | None:
-        """tomoscan gives how far the stage rises, which moves the picture towards lower rows."""
-        return -rise if self._is_helical and (rise := self._number(_HELIX)) else None
-
-    @property
-    def _is_helical(self) -> bool:
-        return hdf5.text(hdf5.get(self._file, _SCAN_TYPE)).lower() == "helical"
+    def region_corner(self) -> tuple[float, float]:
+        return self._number(f"{_REGION}/min_x") or 0, self._number(f"{_REGION}/min_y") or 0
 
     def level(self, kind: FrameKind) -> float | None:
         return self._number(*_LEVELS[kind])

@@ -136,9 +136,10 @@ class Corrections:
             notes.append(
                 "Some frames have a recorded offset, factor or flip. The projections have none, so it is not used."
             )
-        if sides := list(itertools.compress(SIDES, self._flips or ())):
+        self.flipped_sides = list(itertools.compress(SIDES, self._flips or ()))
+        if self.flipped_sides:
             notes.append(
-                f"The detector is flipped {' and '.join(sides)}, {FLIPPED_BACK}. Rows and the centre are "
+                f"The detector is flipped {' and '.join(self.flipped_sides)}, {FLIPPED_BACK}. Rows and the centre are "
                 "counted after that."
             )
 

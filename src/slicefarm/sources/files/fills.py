@@ -12,6 +12,7 @@ import numpy as np
 
 from slicefarm.sources.files.angle_steps import TURN_RAD, Degrees, Indexes, is_even
 
+_MOST_LACKING = 3
 _Run = tuple[float, list[int]]
 """An angle, and the places in the plan of the consecutive projections that have it."""
 
@@ -59,6 +60,17 @@ def _may_begin(runs: list[_Run]) -> bool:
         return first == 0 and len(at_first) == 1
     steps = [abs(after - value) / (at[0] - some[-1]) for (value, some), (after, at) in itertools.pairwise(runs)]
     return bool(steps[0] < 1.5 * (max(steps[1:]) if len(at_first) == 1 else np.median(steps[1:])))
+
+
+def lacking_after_zero(values: Degrees) -> int:
+    """How many projections are lacking after a first angle of 0, if the others lead back to it in a few even steps.
+
+    Hardly any scan is planned to begin just there. If one is, a single view is off by those few steps.
+    """
+    if len(values) < 4 or values[0] or not (step := np.median(np.diff(values[1:]))):
+        return 0
+    lacking = round(steps := float(values[1] / step - 1))
+    return lacking if 0 < lacking <= _MOST_LACKING and abs(steps - lacking) < 0.2 else 0
 
 
 def _led_to(runs: list[_Run], turn: float, jitter: float) -> int:

@@ -23,7 +23,7 @@ _ATTRIBUTES = "instrument/NDAttributes", f"{_DETECTOR}/NDAttributes", "NDAttribu
 _DESTINATIONS = "HDF5FrameLocation", "SaveDest"
 _EXPOSURES = "count_time", "acq_parameters/acq_expo_time", "AcquireTime", "ExposureTime"
 _OF_DXCHANGE = "/measurement/instrument/detector/exposure_time"
-_MASK = re.compile(r"pixel_mask(_[0-9]+)?")
+_MASK = re.compile(r"pixel_mask(_[0-9]+)?|data_mask")
 _BAD_BITS = 0xFFFF
 """A mask's higher bits only describe a pixel."""
 

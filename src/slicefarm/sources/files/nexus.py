@@ -15,7 +15,7 @@ from slicefarm.model.selection import runs, runs_of
 from slicefarm.sources.files import hdf5, hdf5_ends, hdf5_lists, nexus_geometry
 from slicefarm.sources.files.angle_steps import Indexes
 from slicefarm.sources.files.choices import Choices
-from slicefarm.sources.files.contents import AngleList, Contents, Frame, FrameIds, Frames, reach
+from slicefarm.sources.files.contents import AngleList, Contents, Frame, FrameIds, Frames, Move, reach
 from slicefarm.sources.files.facts import camera_ids, have_gaps, without_room_for_lost
 from slicefarm.sources.files.further_axes import Part
 from slicefarm.sources.files.hdf5_frames import count_frames, frames_at
@@ -147,6 +147,14 @@ class KeyedFrames(Contents):
         return FrameIds(numbers[own].tolist(), np.delete(numbers, own).tolist())
 
     def pixel_size_um(self) -> float | None:
+        return self._pixel_um[0]
+
+    def pixel_aspect(self) -> float:
+        across, down = self._pixel_um
+        return down / across if across and down else 1
+
+    @functools.cached_property
+    def _pixel_um(self) -> tuple[float | None, float | None]:
         across, down = (
             hdf5.pixel_size_um(
                 self._entry, (f"sample/{name}", own := f"{_DETECTOR}/{name}"), self.notes, {own: self.magnification()}
@@ -155,7 +163,7 @@ class KeyedFrames(Contents):
         )
         if across and down and across != down:
             self.notes.append(f"Pixels are {across:g} um wide and {down:g} um high. Only the width is recorded.")
-        return across
+        return across, down
 
     def optics(self) -> dict[str, float]:
         energies = "instrument/beam/incident_energy", "beam/incident_energy", "instrument/monochromator/energy"
@@ -168,11 +176,8 @@ class KeyedFrames(Contents):
         parts = "instrument/source", _DETECTOR
         return hdf5.magnification(*(hdf5.distance_mm(self._entry, f"{part}/distance") for part in parts))
 
-    def shifts_px(self, pixel_um: float | None, chosen: Indexes) -> NDArray[np.float64] | None:
-        return nexus_geometry.shifts_px(self._entry, functools.partial(self._of, chosen), len(chosen), pixel_um)
-
-    def refuse_motion(self, pixel_um: float | None, chosen: Indexes | None = None) -> None:
-        nexus_geometry.refuse_motion(self._entry, functools.partial(self._of, chosen), pixel_um, self.notes)
+    def moves(self, chosen: Indexes | None) -> list[Move]:
+        return nexus_geometry.moves(self._entry, functools.partial(self._of, chosen))
 
     def metadata(self, chosen: Indexes | None = None) -> ScanMetadata:
         """A subentry leaves some to its entry."""

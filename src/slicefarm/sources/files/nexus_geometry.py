@@ -1,6 +1,7 @@
 """What an NXtomo entry says about the way its detector was mounted, and about the sample's motion."""
 
 from collections.abc import Callable, Iterator
+from typing import Literal
 
 import h5py
 import numpy as np
@@ -8,11 +9,10 @@ from numpy.typing import NDArray
 
 from slicefarm.model.errors import invalid
 from slicefarm.sources.files import hdf5, hdf5_lists
-from slicefarm.sources.files.contents import AS_STORED, Flips, in_micrometres
+from slicefarm.sources.files.contents import AS_STORED, Flips, Move, in_micrometres
 
 _TILT_DEG = 10
 """A smaller rotation is a misalignment, and not a way of mounting the detector."""
-STILL_PIXELS = 0.99
 _SYSTEM = "NeXus_Coordinate_System"
 _ACROSS_AND_UP = {"mcstas": [0, 1], "esrf": [1, 2]}
 
@@ -73,51 +73,23 @@ def _system(entry: h5py.Group) -> str:
     return hdf5.text(entry.attrs.get(_SYSTEM)).lower()
 
 
-def shifts_px(
-    entry: h5py.Group, of_projections: Callable[[h5py.Dataset], NDArray[np.float64]], count: int, pixel_um: float | None
-) -> NDArray[np.float64] | None:
-    """(projection, 2), from the first of `count` on, if the entry says which axes it means and they explain all motion.
+def moves(entry: h5py.Group, of_projections: Callable[[h5py.Dataset], NDArray[np.float64]]) -> list[Move]:
+    """Both systems have one axis up and one to the left, looking along the beam. Rows and columns run the other way.
 
-    Both systems have one axis up and one to the left, looking along the beam. Rows and columns run the other way.
+    Files that do not name their system disagree on the axes.
     """
-    if not pixel_um or (system := _system(entry)) not in _ACROSS_AND_UP:
-        return None
-    shifts = np.zeros((count, 2))
-    for place, axis in enumerate(_ACROSS_AND_UP[system]):
-        field = hdf5.get(entry, f"sample/{'xyz'[axis]}_translation")
-        if hdf5.is_numbers(field) and len(places := of_projections(field)) and np.ptp(places):
-            if len(places) != count or not (unit_um := in_micrometres(1, hdf5.units(field))):
-                return None
-            shifts[:, place] = (places[0] - places) * unit_um / pixel_um
-    others = (of_projections(field) for field in _transformations(entry, "sample", "translation"))
-    is_all = np.isfinite(shifts).all() and not any(len(places) and np.ptp(places) for places in others)
-    return shifts.round(4) + 0 if is_all and np.ptp(shifts, axis=0).max() > STILL_PIXELS else None
-
-
-def refuse_motion(
-    entry: h5py.Group,
-    of_projections: Callable[[h5py.Dataset], NDArray[np.float64]],
-    pixel_um: float | None,
-    notes: list[str],
-) -> None:
-    """The sample may move for the flats. Files that do not name their system disagree on the axes."""
-    is_mcstas = _system(entry) == "mcstas"  # Then z is the beam.
-    fields = (hdf5.get(entry, f"sample/{axis}_translation") for axis in ("xy" if is_mcstas else "xyz"))
-    for field in filter(hdf5.is_numbers, (*fields, *_transformations(entry, "sample", "translation"))):
-        places = of_projections(field)
-        if not np.isfinite(places).any() or not (travel := float(np.ptp(places[np.isfinite(places)]))):
-            continue
-        unit_um = in_micrometres(1, hdf5.units(field))
-        if not unit_um or not pixel_um:
-            notes.append(
-                f"{field.name} changes by {travel:.3g} during the projections. Without its units and a pixel size, it "
-                "is not known whether this translation blurs the slices."
-            )
-        elif (pixels := travel * unit_um / pixel_um) > STILL_PIXELS:
-            raise invalid(
-                f"{field.name} moves the sample by {pixels:.3g} pixels during the projections. Give --shifts or "
-                f"--helical-rows-per-turn, or set the entry's attribute {_SYSTEM}. {AS_STORED}"
-            )
+    ways: dict[int, Literal["across", "along", "beam"]] = {}
+    if axes := _ACROSS_AND_UP.get(_system(entry)):
+        ways = {axes[0]: "across", axes[1]: "along", 3 - sum(axes): "beam"}
+    remedy = "" if axes else f", or set the entry's attribute {_SYSTEM} to McStas (y is up) or ESRF (z is up)"
+    fields = [(hdf5.get(entry, f"sample/{'xyz'[axis]}_translation"), ways.get(axis), remedy) for axis in range(3)]
+    fields += [(field, None, "") for field in _transformations(entry, "sample", "translation")]
+    found = (
+        Move(field.name, of_projections(field), in_micrometres(1, hdf5.units(field)), way, how)
+        for field, way, how in fields
+        if hdf5.is_numbers(field)
+    )
+    return [move for move in found if move.travel]
 
 
 def _transformations(entry: h5py.Group, part: str, kind: str) -> Iterator[h5py.Dataset]:

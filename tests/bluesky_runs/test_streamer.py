@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import re
+import threading
 import time
 import uuid
 from pathlib import Path
@@ -13,12 +14,14 @@ import bluesky.preprocessors as bpp
 import h5py
 import numpy as np
 import pytest
-from bluesky import RunEngine
+from bluesky.utils import RunEngineInterrupted
 from ophyd_async.core import StaticPathProvider, UUIDFilenameProvider, init_devices
 from ophyd_async.sim import PatternGenerator, SimBlobDetector, SimMotor
 
-from slicefarm import Client, Problem
+from slicefarm import Problem
 from slicefarm.bluesky import Streamer
+from slicefarm.client import AsyncClient
+from slicefarm.model.errors import unavailable
 
 
 class Camera:
@@ -41,23 +44,13 @@ class Camera:
 
 
 @pytest.fixture
-def beamline(tmp_path):
-    engine = RunEngine(loop=asyncio.new_event_loop(), context_managers=[])
+def beamline(engine, tmp_path):
     with init_devices():
         theta, x, y, lift = SimMotor(units="deg"), SimMotor(), SimMotor(), SimMotor()
         paths = StaticPathProvider(UUIDFilenameProvider(), tmp_path)
         blob = SimBlobDetector(paths, PatternGenerator(sleep=lambda _: asyncio.sleep(0)))
     motors = {"theta": theta, "x": x, "y": y, "lift": lift}
-    yield {"RE": engine, "blob": blob, "camera": Camera(motors), **motors}
-    engine.loop.call_soon_threadsafe(engine.loop.stop)
-    engine._th.join()
-    engine.loop.close()
-
-
-@pytest.fixture
-def client(cluster_file):
-    with Client.from_file(cluster_file) as opened:
-        yield opened
+    return {"RE": engine, "blob": blob, "camera": Camera(motors), **motors}
 
 
 def streaming(beamline, client, detector="camera", **settings):
@@ -91,10 +84,8 @@ def test_frames_are_sent_from_a_file_while_it_is_written_with_the_encoders_angle
 
 
 def test_a_plan_in_radians_is_declared_in_degrees(beamline, client, monkeypatch):
-    declared, opened = [], client.open
-    monkeypatch.setattr(
-        client, "open", lambda scan, settings, uid: declared.append(settings) or opened(scan, settings, uid)
-    )
+    declared, opened = [], AsyncClient.open
+    monkeypatch.setattr(AsyncClient, "open", lambda *given: declared.append(given[2]) or opened(*given))
     with init_devices():
         phi = SimMotor(units="rad")
     beamline["RE"].subscribe(streamer := Streamer(client, "bluesky", "camera", "phi", flat_value=20_000, center=63.5))
@@ -133,3 +124,102 @@ def test_a_run_that_goes_wrong_ends_as_planned_and_waiting_says_why(beamline, cl
         with pytest.raises(Problem, match=words):
             streamer.wait(uid)
     assert (words in caplog.text) == ("lacks" not in words)
+
+
+class Counter:
+    """Every pixel says which of its readings this is."""
+
+    parent = None
+
+    def __init__(self, name, first=1):
+        self.name, self.count = name, first - 1
+
+    def read(self):
+        self.count += 1
+        return {self.name: {"value": np.full((4, 32), self.count, "u2"), "timestamp": time.time()}}
+
+    def describe(self):
+        return {self.name: {"source": "test", "dtype": "array", "shape": [4, 32]}}
+
+
+SIX = {"angles_deg": [0, 30, 60, 90, 120, 150], "flat_value": 1000, "center": 15.5}
+
+
+def counts_in(client, scan):
+    settings = client.recipe(scan).settings
+    return [int(client.frame(scan, "projections", index, settings)[0, 0]) for index in range(6)]
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_two_cameras_never_share_a_scan(engine, client, is_named):
+    cameras, own = [Counter("front"), Counter("side", 101)], {"name": uuid.uuid4().hex} if is_named else {}
+    streamers, found = [Streamer(client, "bluesky", camera.name, **SIX, **own) for camera in cameras], []
+    list(map(engine.subscribe, streamers))
+    engine(bp.count(cameras, 6))
+    for camera, streamer in zip(cameras, streamers, strict=True):
+        try:
+            found.append(counts_in(client, streamer.wait().name) == list(range(camera.count - 5, camera.count + 1)))
+        except Problem as problem:
+            assert problem.code == "conflict"
+    assert found == [True] * (2 - is_named)
+
+
+def test_readings_that_are_retaken_after_a_pause_replace_those_that_were_saved(engine, client, caplog):
+    camera, name = Counter("camera"), uuid.uuid4().hex
+    engine.subscribe(streamer := Streamer(client, "bluesky", "camera", name=name, **SIX))
+
+    @bpp.run_decorator()
+    def plan():
+        for number in range(6):
+            yield from [bps.Msg("checkpoint")] * (number == 2)
+            yield from [bps.Msg("pause")] * (number == 4)
+            yield from bps.trigger_and_read([camera])
+
+    with pytest.raises(RunEngineInterrupted):
+        engine(plan())
+    with pytest.raises(Problem, match="Nothing has happened"):
+        streamer.wait(quiet_s=0.1)
+    while not (found := client.scans("bluesky", name).scans) or found[0].saved_frames < 4:
+        time.sleep(0.05)
+    engine.resume()
+    assert streamer.wait().name == (scan := f"bluesky/{name}-take2") and scan in caplog.text
+    assert counts_in(client, scan) == [1, 2, 5, 6, 7, 8] and client.status(f"bluesky/{name}").state == "cancelled"
+
+
+@pytest.mark.parametrize("call", ["open", "put_frame"])
+@pytest.mark.parametrize(
+    "problem", [unavailable("Away."), Problem(429, "full", "Full.", {"retry_after_s": 0.1, "waiting_may_help": True})]
+)
+def test_no_frame_is_dropped_while_the_cluster_is_away_or_full(engine, client, monkeypatch, call, problem):
+    real, has_failed, is_back = getattr(AsyncClient, call), threading.Event(), threading.Event()
+
+    async def answer(*given):
+        if not is_back.is_set():
+            has_failed.set()
+            raise problem
+        return await real(*given)
+
+    monkeypatch.setattr(AsyncClient, call, answer)
+    engine.subscribe(streamer := Streamer(client, "bluesky", "camera", **SIX))
+    engine(bp.count([Counter("camera")], 6))
+    has_failed.wait()
+    with pytest.raises(Problem, match="kept, and still sent"):
+        streamer.wait(quiet_s=0.3)
+    is_back.set()
+    assert counts_in(client, streamer.wait().name) == [1, 2, 3, 4, 5, 6]
+
+
+def test_a_series_ends_with_its_run(engine, client):
+    series = {"angle_start_deg": 0, "angle_step_deg": 60, "window": 3, "max_projections": 1000, "fps": 5}
+    engine.subscribe(streamer := Streamer(client, "bluesky", "camera", flat_value=1000, center=15.5))
+    engine(bp.count([Counter("camera")], 6), slicefarm=series)
+    assert streamer.wait().final_volumes == 2
+
+
+@pytest.mark.parametrize("metadata", [{"motors": None}, {"slicefarm": "yes"}, {"slicefarm": {"metadata": 3}}])
+def test_no_metadata_ends_a_plan(engine, metadata):
+    engine.subscribe(streamer := Streamer(None, "bluesky", "camera", "theta"))
+    engine(bp.count([camera := Counter("camera")], 2), **metadata)
+    assert camera.count == 2
+    with pytest.raises((Problem, TypeError)):
+        streamer.wait()

@@ -246,9 +246,10 @@ def test_a_mode_is_refused_by_name_and_the_next_scan_is_taken(farm, bridges, sta
         farm.check(scan)
 
 
-def test_a_helical_scan_gets_its_rise_from_tomoscan(farm, bridges, start_camera):
+@pytest.mark.parametrize("flags", [(), ("--window", 6)])
+def test_a_helical_scan_gets_its_rise_from_tomoscan(farm, bridges, start_camera, flags):
     helical = {"ScanType": "Helical", "PixelsYPer360Deg": 5.0}
-    _, shooter, bridge = follow_tomoscan(farm, bridges, start_camera, "--scans", 1, **helical)
+    _, shooter, bridge = follow_tomoscan(farm, bridges, start_camera, "--scans", 1, *flags, **helical)
     shooter.scan(scan := new_scan(helical_rows_per_turn=-5))
     bridge.exits(0)
     bridge.name(scan)

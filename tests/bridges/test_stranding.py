@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from slicefarm.bridges import bridge as running
 from slicefarm.bridges import spool
-from slicefarm.bridges.assembly import References
+from slicefarm.bridges.assembly import Geometry, References
 from slicefarm.bridges.choices import Choices
 from slicefarm.bridges.dectris.leading import superseded
 from slicefarm.bridges.dectris.memory import Part, SeriesOptions
@@ -54,6 +54,27 @@ async def test_deliver_lends_no_flats_to_another_groups_scan(farm, bridges):
     farm.wait(own, "complete")
     with spool.open_spool(bridges.spool, 10**7) as opened:
         assert [scan.name for scan in opened.state.assembly.scans] == [other.name]
+
+
+async def test_a_waiting_scan_is_sent_although_the_next_starts_options_do_not_go_with_its_own(farm, bridges):
+    async def start(scans, **recipe):
+        options = running.RunOptions(farm.file, bridges.spool, 10**8, bridges.group if scans else None)
+        connect = (lambda intake: Taker(scans, intake)) if scans else None
+        return await running.run_bridge(connect, Choices(recipe={"center": CENTER, **recipe}), options)
+
+    with pytest.MonkeyPatch.context() as patch:
+        test_delivery.refuse(patch)
+        assert await start([scan := new_scan(tilt_deg=0.3)], tilt_deg=0.3) == 4
+    assert await start([], helical_rows_per_turn=-4) == 0
+    farm.check(scan)
+
+
+async def test_a_helix_that_was_spooled_as_a_series_is_sent_as_it_was_taken(farm, bridges, monkeypatch):
+    angles = (scan := new_scan(helical_rows_per_turn=-5)).settings["angles_deg"]
+    spooled = Geometry(turning=(angles[0], angles[1] - angles[0], len(angles)), helical_rows_per_turn=-5)
+    monkeypatch.setattr(test_delivery, "Geometry", lambda angles_deg: spooled)
+    assert await run(farm, bridges, [scan], window=6) == 0
+    farm.check(scan)
 
 
 async def test_a_bridge_takes_no_more_than_its_scans_during_an_outage(farm, bridges, monkeypatch):

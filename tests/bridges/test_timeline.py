@@ -2,6 +2,7 @@
 
 import pytest
 
+from slicefarm.bridges.pva.plan import VARIABLES
 from slicefarm.bridges.pva.timeline import Span, Timeline
 
 CAMERA_S = 5000
@@ -159,6 +160,14 @@ def test_an_early_edit_of_the_flats_or_darks_puts_the_scan_in_doubt(timeline, na
     plan(timeline, 9)
     timeline.hear(name, new, at(12))
     assert f"{name} was changed between" in plan(timeline, 14).refusal
+
+
+@pytest.mark.parametrize("name", sorted({*VARIABLES} - {"StartScan"}))
+def test_an_early_edit_of_any_variable_that_is_read_puts_the_scan_in_doubt(timeline, name):
+    timeline.hear(name, 24.0, at(0))
+    plan(timeline, 9)
+    timeline.hear(name, 12.0, at(13))
+    assert f"{name} was changed between" in plan(timeline, 15).refusal
 
 
 @pytest.mark.parametrize(("step_deg", "is_edit"), [(3.0, False), (3.001, False), (3.1, True)])

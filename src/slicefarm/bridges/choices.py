@@ -119,12 +119,17 @@ class Choices:
             if scan.counts[kind] and not any(each == kind for each, *_ in scan.unsaved()):
                 notes.append(f"Its {kind} come last. If it was stopped before them, they are the previous scan's.")
         flats = scan.counts["flats"] or int(bool(reuse.flats_from))
+        rise = self.recipe.get("helical_rows_per_turn", geometry.helical_rows_per_turn)
+        if rise and geometry.turning:  # 0.11.0 spooled a helix as a series, which it cannot be.
+            start_deg, step_deg, _ = geometry.turning
+            angles_deg = tuple(start_deg + index * step_deg for index in range(scan.counts["projections"]))
+            geometry = replace(geometry, angles_deg=angles_deg, turning=None)
         own = ScanSettings(
             rows=scan.shape.rows,
             columns=scan.shape.columns,
             dtype=scan.shape.dtype,
             **self._rotation(geometry),
-            helical_rows_per_turn=self.recipe.get("helical_rows_per_turn", geometry.helical_rows_per_turn),
+            helical_rows_per_turn=rise,
             darks=darks,
             flats=flats,
             flat_value=None if flats else flat_value,

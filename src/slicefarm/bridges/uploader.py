@@ -176,14 +176,17 @@ class Uploader:
             own = dataclasses.replace(later, flats_from=None, darks_from=None).mended(scan, later)
         # If it cannot be sent with its own choices, it takes as little as it can from those of this start.
         lenders = dataclasses.replace(later, recipe={}, center_from=None)
-        for mended in own.mended(scan, lenders), own.mended(scan, later):
+        attempts = [own]
+        for offered in lenders, later:
+            with contextlib.suppress(Problem):  # They need not go with its own.
+                if (mended := own.mended(scan, offered)) != attempts[-1]:
+                    attempts.append(mended)
+        for choices in attempts[:-1]:
             try:
-                if mended != own:
-                    return await self._open_with(scan, own)
+                return await self._open_with(scan, choices)
             except Problem as problem:
                 log.warning("%s: %s Trying the options of this start.", scan.name, problem)
-                own = mended
-        return await self._open_with(scan, own)
+        return await self._open_with(scan, attempts[-1])
 
     async def _leave_out_damaged(self, scan: LiveScan) -> None:
         """A scan can do without a leading flat or dark, but not once it is declared with it."""

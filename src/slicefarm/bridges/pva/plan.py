@@ -83,8 +83,10 @@ VARIABLES: tuple[str, ...] = (*NEEDED_VARIABLES, *_Optional.__struct_encode_fiel
 """The names of tomoscan's process variables."""
 RESOLUTION = "RotationResolution"
 """Degrees for each step of the motor. It is a field of the motor's own record, which `RotationPVName` names."""
+SCAN_VARIABLES = tuple(name for name in VARIABLES if name != "StartScan")
+"""All that a plan is made from. Each belongs to the scan that starts after it is set."""
 ANGLE_VARIABLES = tuple(name for name in VARIABLES if name.startswith(("Rotation", "Interlaced", "NumAngles")))
-REFERENCE_VARIABLES = tuple(name for name in VARIABLES if "Dark" in name or "Flat" in name)
+"""Flats and darks do not depend on these."""
 
 
 @dataclass(frozen=True, kw_only=True)

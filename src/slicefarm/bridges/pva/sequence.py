@@ -385,8 +385,9 @@ class Sequencer:
         return _Scan(self._assembly.scans[-1].name, plan, {"projections": 0, **closing}, projections.end)
 
     def _is_series(self, plan: Plan) -> bool:
-        """Interlaced turns make one volume."""
-        return plan.turns == 1 and self._assembly.owner.takes_as_series(plan.angles)
+        """Interlaced turns make one volume, and so does a helix."""
+        is_one_volume = plan.turns > 1 or plan.helical_rows_per_turn
+        return not is_one_volume and self._assembly.owner.takes_as_series(plan.angles)
 
     def _references(self, kind: FrameKind, plan: Plan, origin: int) -> References:
         """Without tomoscan, those after a scan that was cut short may be its closing ones. Running ids tell."""

@@ -12,14 +12,13 @@ from typing import NamedTuple
 from slicefarm.bridges.pixels import UnusableError
 from slicefarm.bridges.pva.plan import (
     ANGLE_VARIABLES,
-    REFERENCE_VARIABLES,
+    SCAN_VARIABLES,
     Plan,
     advice_on_edit,
     is_rounded_step,
     plan_from,
 )
 
-_OF_A_SCAN = (*ANGLE_VARIABLES, *REFERENCE_VARIABLES)
 _UNDATED = (
     "The bridge started during this scan, and tomoscan's variables have no time stamps. If they were edited for the "
     "next scan before that, the angles are wrong. Compare them with tomoscan's file."
@@ -142,7 +141,7 @@ class Timeline:
                 self._runs[-1].was_under_way, self._runs[-1].stamp_s = is_first, stamp_s if is_first else None
         elif before is None:
             self._settled[name], self._plan = value, None
-            self._first_stamps |= {name: stamp_s} if stamp_s and name in _OF_A_SCAN else {}
+            self._first_stamps |= {name: stamp_s} if stamp_s and name in SCAN_VARIABLES else {}
         else:
             self._edits.append((span, name, value))
 
@@ -205,7 +204,7 @@ class Timeline:
     def as_read(self) -> dict[str, object]:
         """For `recall`: the variables of the latest run, once it has taken a frame. An edited one is None."""
         run = self._runs[-1]
-        plain = {name: it for name in _OF_A_SCAN if isinstance(it := self._settled.get(name), int | float | str)}
+        plain = {name: it for name in SCAN_VARIABLES if isinstance(it := self._settled.get(name), int | float | str)}
         return plain | run.as_read | ({run.edited: None} if run.edited else {})
 
     def recall(self, as_read: dict[str, object]) -> None:
@@ -270,7 +269,7 @@ class Timeline:
             if span.until_s <= before_s:
                 self._settled |= {name: value for _, name, value in self._edits[applied:count]}
                 doubt, applied, self._plan = None, count, None
-                if run and is_edit and name in _OF_A_SCAN:
+                if run and is_edit and name in SCAN_VARIABLES:
                     run.edited = name
             elif span.since_s < taken.until_s and (may_be_later or not is_for_next):
                 matters = has_angle or name not in ANGLE_VARIABLES

@@ -62,9 +62,10 @@ async def test_a_waiting_scan_is_sent_although_the_next_starts_options_do_not_go
         connect = (lambda intake: Taker(scans, intake)) if scans else None
         return await running.run_bridge(connect, Choices(recipe={"center": CENTER, **recipe}), options)
 
+    scan = new_scan(tilt_deg=0.3)
     with pytest.MonkeyPatch.context() as patch:
         test_delivery.refuse(patch)
-        assert await start([scan := new_scan(tilt_deg=0.3)], tilt_deg=0.3) == 4
+        assert await start([scan], tilt_deg=0.3) == 4
     assert await start([], helical_rows_per_turn=-4) == 0
     farm.check(scan)
 

@@ -225,3 +225,26 @@ async def test_no_check_or_heft_reaches_the_leader_while_frames_are_pending():
         assert not told
         for task in putting:
             task.cancel()
+
+
+@simulated()
+async def test_a_volumes_frame_is_no_longer_pending_once_it_is_saved():
+    """Or workers would ask only the store that it came to, and their errors would be ignored."""
+    told, take_news = [], KnownScan.take_news
+    take_out(KnownScan, take_news=lambda scan, news: told.append(len(news.pending)) or take_news(scan, news))
+    cluster = await started(Layout(workers=1))
+    async with cluster.client() as client:
+        contest = Contest(cluster, client)
+        series = {"angle_start_deg": 0.0, "angle_step_deg": 180 / 32, "window": 32, "max_projections": 64}
+        await client.open(NAME, replace(contest.settings, angles_deg=(), fps=8, **series), OWN)
+        for kind in FRAME_KINDS:
+            for index, pixels in enumerate(contest.frames[kind][: 30 if kind == "projections" else None]):
+                await client.put_frame(NAME, kind, index, pixels)
+        await asyncio.sleep(1)
+        fault, putting = contest.hold_up_records(), asyncio.create_task(contest.put_last("store-0"))
+        await asyncio.sleep(0.7)
+        assert told[-1] == 1
+        network.remove(fault)
+        assert await putting == 201
+        await asyncio.sleep(1)
+        assert told[-1] == 0

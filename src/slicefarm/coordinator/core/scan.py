@@ -114,6 +114,11 @@ class Scan(ScanRecords):
         if self.pending.frames and (position := self.unsaved.position(place)) is not None:
             self.pending.saved(position, record)
 
+    def remember_new(self, frames: Mapping[int, Record]) -> None:
+        super().remember_new(frames)
+        for position in self.pending.frames.keys() & frames.keys():
+            self.pending.saved(position, frames[position])
+
     def time_passed(self, now_s: float) -> None:
         self.awaited = {row: until_s for row, until_s in self.awaited.items() if now_s < until_s}
         self.previews.time_passed(now_s)

@@ -171,7 +171,7 @@ class ScanRecords(Queued):
             self._frames_came()
 
     def remember_new(self, frames: Mapping[int, Record]) -> None:
-        """By position. None is pending. A fast series has too many frames for a call of `remember` each."""
+        """By position. A fast series has too many frames for a call of `remember` each."""
         slots = list(self.declared.frame_slots())
         blank = blank_digest((self.origin or self.declared).rows, self.declared.row_bytes)
         self.records.update(zip(map(slots.__getitem__, frames), frames.values(), strict=True))

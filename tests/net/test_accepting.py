@@ -50,6 +50,12 @@ async def dial(monkeypatch):
         await asyncio.sleep(0)
 
 
+def is_open(caller):
+    with contextlib.suppress(BlockingIOError):
+        return bool(caller.recv(1, socket.MSG_DONTWAIT))
+    return True
+
+
 async def test_after_a_stall_nodes_go_first_then_the_newest_clients_and_those_who_left_cost_nothing(dial):
     hello = ssl.MemoryBIO()
     context = trusting(authority_pem(Credentials("s" * 32)).decode(), NODE_MARK)
@@ -69,11 +75,6 @@ async def test_too_many_clients_close_the_oldest_of_their_own_connections_and_no
         callers.append(dial(first_bytes))
         await dial.until_served(len(callers))
 
-    def is_open(caller):
-        with contextlib.suppress(BlockingIOError):
-            return bool(caller.recv(1, socket.MSG_DONTWAIT))
-        return True
-
     node, *clients = map(is_open, callers)
     assert node and clients == sorted(clients) and 16 <= sum(clients) <= 18
 
@@ -87,3 +88,12 @@ async def test_a_crowd_of_nodes_is_let_in_over_many_turns_of_the_loop_and_the_ne
         counts.append(len(dial.served))
     assert max(after - before for before, after in itertools.pairwise(counts)) <= 8
     assert dial.served.index(f"{NODE_MARK} 0".encode()) > dial.served.index(f"{NODE_MARK} 30".encode())
+
+
+async def test_callers_who_only_say_that_they_are_nodes_are_bounded_too(dial):
+    callers = []
+    for first_bytes in [b"client", *[NODE_MARK.encode()] * 40]:
+        callers.append(dial(first_bytes))
+        await dial.until_served(len(callers))
+    client, *others = map(is_open, callers)
+    assert client and others == sorted(others) and sum(others) <= 18

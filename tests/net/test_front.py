@@ -7,7 +7,7 @@ import itertools
 import os
 import socket
 import time
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 from aiohttp import web
@@ -314,3 +314,25 @@ async def test_idle_connections_cost_a_tick_nothing_and_still_time_out():
     assert looks.count(idle) < looks.count(busy) / 50
     with pytest.raises(TimeoutError):
         await reading
+
+
+async def test_pipelined_requests_give_others_a_turn_each(server):
+    request, turns, handled_in, find = b"PUT /none HTTP/1.1\r\n\r\n", [0], [], Front._find_route
+
+    async def count_turns():
+        while True:
+            await asyncio.sleep(0)
+            turns[0] += 1
+
+    def noting(front, request):
+        handled_in.append(turns[0])
+        find(front, request)
+
+    with patch.object(Front, "_find_route", noting):
+        answers = await run_together(server.raw(request * 200 + b"PUT /none HTTP/1.0\r\n\r\n"), count_turns())
+    assert answers.count(b"HTTP/1.1 404") == len(set(handled_in)) == 201
+
+
+async def test_a_length_may_have_any_number_of_leading_zeros(server):
+    answer = await server.raw(b"PUT /echo/a HTTP/1.1\r\nContent-Length: " + b"0" * 5000 + b"1\r\n\r\nb")
+    assert answer.endswith(b"\r\n\r\nab")

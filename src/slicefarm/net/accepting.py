@@ -18,7 +18,7 @@ from typing import NoReturn
 
 from slicefarm.model.nodes import Node
 from slicefarm.net.calls import NODE_MARK
-from slicefarm.net.crowd import MOST_CLIENTS, STRANGERS, Caller, Crowd
+from slicefarm.net.crowd import MOST_CLIENTS, STRANGERS, UNPROVEN_NODES, Caller, Crowd
 
 log = logging.getLogger(__name__)
 
@@ -74,20 +74,21 @@ def accepting_in_turn(node: Node, let_in: Callable[[Caller], None]) -> Iterator[
 
 
 class _Queue:
-    """Clients get at most half of the process's open files."""
+    """Clients get at most half of the process's open files, and nodes that wait an eighth."""
 
     def __init__(self, let_in: Callable[[Caller], None], uses_tls: bool) -> None:
         self._let_in, self._turns_a_client = let_in, _TURNS_A_HANDSHAKE if uses_tls else 1
-        self._most_clients = min(MOST_CLIENTS, most_open_files() // 2)
-        self._nodes, self._waiting = list[socket.socket](), deque[socket.socket]()
+        self._most_clients, self._most_nodes = min(MOST_CLIENTS, most_open_files() // 2), most_open_files() // 8
+        self._nodes, self._waiting = deque[socket.socket](), deque[socket.socket]()
         self._crowd = Crowd(self._most_clients * 3 // 4)
         self._letting_in, self._someone_waits = asyncio.create_task(self._keep_letting_in()), asyncio.Event()
 
     def take(self, caller: socket.socket) -> None:
         (self._nodes if _is_a_node(caller) else self._waiting).append(caller)
         self._someone_waits.set()
-        if len(self._waiting) > self._most_clients // 4:
-            self._waiting.popleft().close()
+        for queue, most in (self._nodes, self._most_nodes), (self._waiting, self._most_clients // 4):
+            if len(queue) > most:
+                queue.popleft().close()
 
     def close(self) -> None:
         for caller in *self._nodes, *self._waiting:
@@ -102,7 +103,7 @@ class _Queue:
             while self._nodes or self._waiting:
                 if self._nodes:
                     for _ in range(min(_NODES_A_TURN, len(self._nodes))):
-                        self._open(Caller(self._nodes.pop(), None))
+                        self._open(Caller(self._nodes.pop(), UNPROVEN_NODES))
                     await asyncio.sleep(0)
                 elif self._open(Caller(self._waiting.pop(), STRANGERS)):
                     for _ in range(self._turns_a_client):

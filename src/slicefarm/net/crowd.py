@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 MOST_CLIENTS = 10_000
-STRANGERS = "callers without a token"
+STRANGERS, UNPROVEN_NODES = "callers without a token", "callers that say that they are nodes"
 _KEPT_PART = 0.9
 _FEW = 100
 
@@ -18,7 +18,7 @@ _FEW = 100
 class Caller:
     socket: socket.socket
     owner: str | None = STRANGERS
-    """None for other nodes, which are not bounded."""
+    """None for other nodes that have shown their key, which are not bounded."""
     used_s: float = field(default_factory=time.monotonic)
 
     def begin(self) -> None:

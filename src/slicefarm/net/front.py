@@ -77,13 +77,18 @@ class _Fields:
         except httptools.HttpParserError as error:
             raise invalid(f"The headers are not valid: {error}.") from error
         self.headers = headers = CIMultiDictProxy(self._found)
-        self.content_length = None if "Transfer-Encoding" in headers else int(headers.get("Content-Length", 0))
+        self.content_length = None if "Transfer-Encoding" in headers else _length_in(headers)
         self.awaits_continue = self.content_length != 0 and headers.get("Expect", "").lower() == "100-continue"
         wish = headers.get("Connection", "").lower()
         self.keep_alive, self.wants_interims = "close" not in wish, PROCESSING in wish
 
     def on_header(self, name: bytes, value: bytes) -> None:
         self._found.add(name.decode(), value.decode("latin-1").rstrip(" \t"))
+
+
+def _length_in(headers: Mapping[str, str]) -> int:
+    """The parser has bounded its value, but not its leading zeros, and `int` refuses too many digits."""
+    return int(headers.get("Content-Length", "").lstrip("0") or 0)
 
 
 _remembered_fields = functools.lru_cache(maxsize=1024)(_Fields)
@@ -325,7 +330,8 @@ class Front:
             await connection.connect(caller.socket, context)
             with contextlib.closing(connection.transport):
                 while await self._answer(connection, caller):
-                    pass
+                    if connection.unread:  # With pipelined requests, nothing else would give others a turn.
+                        await asyncio.sleep(0)
                 connection.transport.write_eof()
                 await _discard(connection, 1 << 62)  # Or a sender would get a reset in place of the answer.
 

@@ -12,7 +12,7 @@ from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.nodes import Node
 from slicefarm.net.accepting import accepting_in_turn
 from slicefarm.net.answers import Answers
-from slicefarm.net.crowd import STRANGERS
+from slicefarm.net.crowd import STRANGERS, UNPROVEN_NODES
 from slicefarm.net.front import Front, Request
 from slicefarm.net.handshake import Handshake
 from slicefarm.net.openssl import answering
@@ -46,7 +46,8 @@ async def serving(
     async def bounded(request: web.Request, handler: Handler) -> web.StreamResponse:
         assert isinstance(request, Request)
         request.most_message_bytes, request.wants_interims, caller = max_body_bytes, False, request[CALLER]
-        caller.owner = caller.owner or STRANGERS  # A node's word is taken only until the guard has seen its token.
+        if caller.owner in (None, UNPROVEN_NODES):  # Until the guard has seen this request's token.
+            caller.owner = STRANGERS
         try:
             _require_ordinary(request)
             return await answers.send(request, await handler(request), caller.owner)

@@ -127,6 +127,13 @@ def test_cancel_spares_a_complete_scan_and_delete_is_for_good(finished, says, re
     assert "No scan named" in refusal("delete", "tests/never-sent")
 
 
+def test_keep_changes_nothing_if_one_of_its_names_is_mistyped(finished, farm, says, refusal):
+    first, last = finished().name, finished().name
+    assert says("keep", first, last) == f"{first} is kept.\n{last} is kept.\n"
+    assert "No scan named" in refusal("keep", "--undo", first, "tests/never-sent", last)
+    assert all(farm.get(f"/v1/scans/{name}").json()["kept"] for name in (first, last))
+
+
 @pytest.mark.parametrize(("answer", "status"), [(b"\n", 200), (b"y\n", 410)])
 def test_delete_asks_a_person_first(finished, farm, answer, status):
     scan, (keyboard, terminal) = finished(), os.openpty()

@@ -21,8 +21,15 @@ async def keep(
     as_json: Json = False,
 ) -> None:
     """Exempt scans from expiry. They can still be deleted."""
-    found = [await client.keep(scan, not undo) for scan in scans]
-    answer(as_json, found, "\n".join(f"{each.name} is {'no longer ' * undo}kept." for each in found))
+    for scan in scans if scans[1:] else ():  # A mistyped name stops it before anything has changed.
+        await client.status(scan)
+    found = []
+    try:
+        for scan in scans:
+            found.append(await client.keep(scan, not undo))
+    finally:
+        if found:
+            answer(as_json, found, "\n".join(f"{each.name} is {'no longer ' * undo}kept." for each in found))
 
 
 @connected

@@ -185,6 +185,12 @@ class ClusterConfig(
         return Membership(self.stores, self.coordinators, self.ledgers, self.ended_copies)
 
     @property
+    def slices_reach_tier(self) -> bool:
+        """Whether a slice crosses the link before it is published. One copy does if it needs a second rack there."""
+        members = self.membership
+        return self.placement == "tier" or members.racks(members.in_zone("nodes")) < 2
+
+    @property
     def secrets(self) -> list[str]:
         """From the oldest to the newest. A role's file has none."""
         return [secret for secret in (self.previous_secret, self.secret, self.next_secret) if secret]

@@ -7,6 +7,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 from slicefarm.model.membership import Membership
+from slicefarm.model.nodes import StoreNode
 from slicefarm.model.segments import outer_id
 
 LISTED_STORES = 4
@@ -51,13 +52,8 @@ def place(
 
 
 def is_spread(members: Membership, holders: Collection[str], racks: int, copies: int = 2) -> bool:
-    """Whether they are members on so many machines, and in two of the tier's `racks` if it has several in use.
-
-    Copies beside the workers need no second rack, since they are on their way to the tier.
-    """
-    if members.machines(holders) < copies:
-        return False
-    return members.racks(holders) >= min(2, racks) or any(members[it].zone != "tier" for it in holders if it in members)
+    """Whether they are members on so many machines, and in two racks if the tier has several `racks` in use."""
+    return members.machines(holders) >= copies and members.racks(holders) >= min(2, racks)
 
 
 def pairs_of(members: Membership, scan_id: str) -> list[tuple[str, str]]:
@@ -87,6 +83,11 @@ def partners_of(members: Membership, scan_id: str, store: str) -> list[str]:
         return []
     mates = [pair[pair[0] == store] for pair in pairs_of(members, scan_id) if store in pair]
     return list(dict.fromkeys([*mates, *random.Random(outer_id(scan_id) + store).sample(tier, len(tier))]))
+
+
+def stores_for_copies(members: Membership, store: StoreNode) -> list[str]:
+    """Who may keep the copies that this store writes. Beside the workers, only the tier may have a second rack."""
+    return members.in_zone(store.zone) + members.in_zone("tier") * bool(store.zone != "tier" and store.rack)
 
 
 def failure_domains(members: Membership, usable: Iterable[str]) -> Callable[[str], str]:

@@ -238,7 +238,7 @@ class Fleet:
         """By a live scan's id and a worker's boot, where they keep a team together."""
         self.meters = Meters(config)
         self.link_probe: LinkProbe | None = None
-        self._repair_after_s, self._slices_reach_tier = config.repair_after_s, config.placement == "tier"
+        self._repair_after_s, self._slices_reach_tier = config.repair_after_s, config.slices_reach_tier
 
     def members_changed(self, changes: Changes) -> None:
         """A store that joins is asked for nothing until it has reported."""

@@ -13,7 +13,7 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.format import Bytes
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.nodes import StoreNode
-from slicefarm.model.placement import failure_domains, partners_of
+from slicefarm.model.placement import failure_domains, partners_of, stores_for_copies
 from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.net.hedging import Hedger
 from slicefarm.net.loops import Bell
@@ -43,7 +43,7 @@ class CopyWriter:
         self._hedger = Hedger(stores.paths, is_eager=True, own_name=node.name)
         self.suspects = self._hedger.suspects
         self._domains_without = functools.lru_cache(1)(
-            lambda down, _: failure_domains(stores.members, set(stores.members.in_zone(node.zone)) - down)
+            lambda down, _: failure_domains(stores.members, set(stores_for_copies(stores.members, node)) - down)
         )
         self._partners_of = functools.lru_cache(512)(lambda scan_id, _: partners_of(stores.members, scan_id, node.name))
         self._entries = functools.lru_cache(1)(lambda _: {**stores.members, node.name: node})
@@ -82,8 +82,9 @@ class CopyWriter:
         """Calls `write` for this store, then the peer, then others, until two failure domains have succeeded."""
         hedger = hedger or self._hedger
         draining, sealed = await self.drains.current()
-        stores = hedger.best_first([s for s in self._stores.members.in_zone(self._node.zone) if s not in sealed])
-        stores.sort(key=lambda s: (hedger.suspects(s), s != self._node.name, s != peer))
+        members, zone = self._stores.members, self._node.zone
+        stores = hedger.best_first([s for s in stores_for_copies(members, self._node) if s not in sealed])
+        stores.sort(key=lambda s: (hedger.suspects(s), s != self._node.name, s != peer, members[s].zone != zone))
         # A draining store comes after a slow one, which would keep it filling. The orders list it as down, too.
         stores.sort(key=lambda s: (self._stores.paths.is_down(s) and s not in draining, s in draining))
 
@@ -95,7 +96,7 @@ class CopyWriter:
             async with self.partners.required():
                 return await hedger.ask(stores, watched, size_bytes, 2, _DISK_SILENCE_S, domain_of)
 
-        domain_of, machine_of = self._domains(), self._stores.members.machine_of
+        domain_of, machine_of = self._domains(), members.machine_of
         try:
             holders = await ask(domain_of)
         except Problem as problem:

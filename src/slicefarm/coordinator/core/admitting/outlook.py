@@ -130,7 +130,7 @@ class Outlook:
             workers = [it for it in workers if it.rack != rack] + [next(it for it in workers if it.rack == rack)]
         self.usable = 0.95 if self.bad_data else USABLE
         """Of a deadline."""
-        self._meters, self._slices_reach_tier = fleet.meters, config.placement == "tier"
+        self._meters, self._slices_reach_tier = fleet.meters, config.slices_reach_tier
         self._workers = sorted(workers, key=lambda worker: worker.speed.gups(columns=2048))
         self._least_memory_bytes = min(worker.memory_bytes for worker in workers)
         self._memories = Counter(self._left_of(sorted(worker.memory_bytes for worker in workers)))

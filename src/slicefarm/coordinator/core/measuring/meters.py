@@ -144,7 +144,7 @@ class Meters:
         """What counts against `fetching` and against `returning`, over some seconds or just the last."""
         flows = self._lately if lately else self.workers
         fetched, returned = flows["fetched_bytes"], flows["returned_bytes"]
-        returned *= self._config.placement == "tier"
+        returned *= self._config.slices_reach_tier
         return (fetched + returned, fetched + returned) if self.link_is_shared else (fetched, returned)
 
     def time_passed(self, elapsed_s: float, workers: Sequence[WorkerReport], cores: list[int], troubled: bool) -> None:
@@ -224,7 +224,7 @@ class Meters:
 
         fetched, returned = self.link_flows()
         fetching = to_blame and queues(0, self.fetching, fetched)
-        returning = to_blame and self._config.placement == "tier" and queues(1, self.returning, returned)
+        returning = to_blame and self._config.slices_reach_tier and queues(1, self.returning, returned)
         if self.link_is_shared:
             fetching = returning = fetching or returning
         self.fetching.observe(fetched, fetching, elapsed_s)

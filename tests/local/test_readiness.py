@@ -72,8 +72,8 @@ def test_a_cluster_that_has_gone_on_to_a_later_release_is_not_taken_for_silent(c
     ("syncs_s", "lacking"),
     [
         ([0.06, 0.06, 0.06], ""),
-        ([0, 0.5, 0], "a quicker disk at l1 (500 ms a sync). A slow member can be stopped to replace its disk"),
-        ([0.2, 0.5, 0], "a quicker disk at l0 (200 ms a sync), l1 (500 ms a sync)"),
+        ([0, 0.5, 0], "a quicker disk at l1 (500 ms a sync). A slow member can be stopped to mend it"),
+        ([0.2, 0.5, 0], "a quicker disk at l0 (200 ms a sync), and a quicker disk at l1 (500 ms a sync)"),
         ([0, 0.5, None], "l2"),
         ([0, 0.5, 0, 0, 0], ""),
     ],

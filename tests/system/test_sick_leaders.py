@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from checker.lab.layout import Layout
-from checker.sim import ledger
+from checker.sim import disks, ledger
 from checker.sim.kernel import kernel
 from checker.sim.network import Fault, network
 from checker.sim.smoke import Scan
@@ -133,3 +133,37 @@ async def test_readers_are_sent_past_a_store_that_the_ledger_answers_late():
         for row in range(24):
             await client.slice(scan.name, row)
         assert kernel.now - began_s < 1, kernel.now - began_s
+
+
+async def spares(client):
+    return {role.role: role.can_lose for role in (await client.cluster()).health.roles}
+
+
+@simulated()
+async def test_a_standby_whose_disk_hangs_is_no_spare():
+    cluster, leader = await settled()
+    (standby,) = {*COORDINATORS} - {leader}
+    async with cluster.client() as client:
+        await asyncio.sleep(6)
+        assert (await spares(client))["coordinator"] == 1
+        with disks.at(f"{standby}/{standby}").hanging("write"):
+            await asyncio.sleep(6)
+            assert (await spares(client))["coordinator"] == 0 and "standby_down" in await alarms(client)
+        await asyncio.sleep(10)
+        assert (await spares(client))["coordinator"] == 1
+
+
+@pytest.mark.parametrize("how", BAD_PORTS, ids=str)
+@pytest.mark.parametrize("role", ["ledger", "coordinator"])
+@simulated()
+async def test_a_member_or_a_standby_behind_a_bad_port_is_no_spare_for_as_long_as_that_lasts(role, how):
+    cluster, leader = await settled()
+    (sick,) = {"ledger-1"} if role == "ledger" else {*COORDINATORS} - {leader}
+    async with cluster.client() as client:
+        await fall_sick_and_be_named(client, [sick], **how)
+        for _ in range(60):
+            await asyncio.sleep(1)
+            assert (await spares(client))[role] == 0
+        network.heal()
+        await asyncio.sleep(15)
+        assert (await spares(client))[role] == 1

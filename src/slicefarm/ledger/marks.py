@@ -96,7 +96,7 @@ class MarkFile:
             is_last, mark = self._is_closed, msgspec.structs.replace(self.mark, admitted=self._offered)
             with complaints.noting(trouble, OSError):
                 if mark != saved:
-                    await asyncio.to_thread(self._write, mark)
+                    await self._write_watched(mark)
                     saved = mark
             self.mark.admitted, self._saved_stamp, self.hangs = mark.admitted, mark.stamp, False
             self._saved.ring()
@@ -104,6 +104,14 @@ class MarkFile:
                 with complaints.noting(f"Cannot save {(runs := self._path.with_name(ATTENDED_FILE))}", OSError):
                     await asyncio.to_thread(write_file, runs, attended := self.attended.copy())
                     self._saved_runs = len(attended)
+
+    async def _write_watched(self, mark: Mark) -> None:
+        """Nothing waits for a standby's mark, and yet its disk must be known to hang before it is counted on."""
+        timer = asyncio.get_running_loop().call_later(_DISK_HANGS_AFTER_S, setattr, self, "hangs", True)
+        try:
+            await asyncio.to_thread(self._write, mark)
+        finally:
+            timer.cancel()
 
     def _write(self, mark: Mark) -> None:
         padding = bytes(_MARK_BYTES - len(msgspec.msgpack.encode(mark)))

@@ -24,6 +24,11 @@ def fit_members(statuses: Mapping[str, Status], uses_etcd: bool) -> list[str]:
     return sorted(fit)
 
 
-def slow_members(statuses: Mapping[str, Status]) -> dict[str, float]:
-    """Those that cannot stand in for another, with the time that they take to sync."""
-    return {name: each.usual_sync_s for name, each in statuses.items() if each.usual_sync_s > _SLOWEST_SYNC_S}
+def slow_members(statuses: Mapping[str, Status]) -> dict[str, str]:
+    """Those that cannot stand in for another, with what each would need."""
+    networks = {name: f"a better network at {name}" for name, each in statuses.items() if each.lags}
+    return networks | {
+        name: f"a quicker disk at {name} ({1000 * each.usual_sync_s:.0f} ms a sync)"
+        for name, each in statuses.items()
+        if each.usual_sync_s > _SLOWEST_SYNC_S
+    }

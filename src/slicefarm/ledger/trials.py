@@ -42,6 +42,7 @@ _STEP_S = 0.0025
 _TIMES_QUICKER, _LONGEST_GAP_S = 5, 0.125
 _ANSWER_S, _CHALLENGE_S, _REMEMBERED_S, _SOUND_FOR_S = 1.5, 3.0, 7.0, 15.0
 _GREET_EVERY_S, _GREET_AGAIN_S = 20.0, 1.0
+_TRIED_EVERY_S = 2.0
 
 
 class _Challenge(msgspec.Struct):
@@ -110,7 +111,8 @@ class Trials:
         async with node_session(self._config) as self._session, contextlib.AsyncExitStack() as self._opened:
             self._running.set()
             greeting = keep_one_for_each(self._config.membership, self._ways, self._keep_greeting)
-            await run_together(self._keep_judging(), self._keep_prodding(), self._keep_echoing(), greeting)
+            judging = self._keep_judging(), self._keep_trying_itself(), self._keep_prodding(), self._keep_echoing()
+            await run_together(*judging, greeting)
 
     async def _keep_prodding(self) -> NoReturn:
         """The node that holds up the others may have no late call of its own."""
@@ -234,6 +236,13 @@ class Trials:
                 await self._connection(*way).call("", None, bool, _ANSWER_S)
                 await self._unanswered.wait(_GREET_EVERY_S)
             await asyncio.sleep(_GREET_AGAIN_S)
+
+    async def _keep_trying_itself(self) -> NoReturn:
+        """A node that nobody needs just now has no late calls. Yet it would be counted as a spare."""
+        while True:
+            await asyncio.sleep(_TRIED_EVERY_S)
+            if self._rivals() and await self._race(_SECOND_RACE_S):
+                self._doubt()
 
     async def _ask(self, rival: Node, path: str, message: object, timeout_s: float = _ANSWER_S) -> bool:
         try:

@@ -143,8 +143,7 @@ def _ledgers_lacking(config: ClusterConfig, access: Access) -> str:
     spare = len(statuses) - len(slow) - (len(statuses) // 2 + 1)
     if not slow or (spare > 0 and len(fit) == len(statuses)):
         return ""
-    disks = ", ".join(f"{name} ({1000 * sync_s:.0f} ms a sync)" for name, sync_s in slow.items())
-    return f"a quicker disk at {disks}" + ". A slow member can be stopped to replace its disk" * (spare >= 0)
+    return ", and ".join(slow.values()) + ". A slow member can be stopped to mend it" * (spare >= 0)
 
 
 def _listens(node: Node) -> bool:

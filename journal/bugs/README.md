@@ -68,6 +68,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [stalled-scan-loses-its-room](admission/stalled-scan-loses-its-room.md): A stalled scan lost its room on the stores, and stranded a later scan
 - [stores-named-limit-without-workers](admission/stores-named-limit-without-workers.md): The stores were named as the limit while a scan had no worker
 - [stragglers-never-backed-up](admission/stragglers-never-backed-up.md): Some stragglers were never backed up
+- [strangers-stall-a-node](admission/strangers-stall-a-node.md): Callers with no token stalled a node, or used up its files
 - [tail-across-clocks](admission/tail-across-clocks.md): A tail that spans a takeover is off by the difference of two wall clocks
 - [tail-is-null-after-a-partition](admission/tail-is-null-after-a-partition.md): A tail was null after a partition and a takeover
 - [takeover-kills-steps](admission/takeover-kills-steps.md): A takeover killed the processes of running steps
@@ -179,6 +180,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [first-fixes-to-files-and-exports](clients/first-fixes-to-files-and-exports.md): The first fixes to files and exports broke other cases
 - [hdf5-export-swallows-write-error](clients/hdf5-export-swallows-write-error.md): An HDF5 export lost a write error, or crashed on it
 - [incomplete-is-not-the-first-warning](clients/incomplete-is-not-the-first-warning.md): A result that lacks frames did not say so first
+- [keep-does-half-of-its-list](clients/keep-does-half-of-its-list.md): `keep` did half of its list, and did not say so
 - [large-authority-breaks-reads](clients/large-authority-breaks-reads.md): With a system's bundle as the authority, large slices could not be read
 - [link-answers-after-410](clients/link-answers-after-410.md): A link gave voxels after its scan had got 410
 - [manual-on-facility-certificates](clients/manual-on-facility-certificates.md): The manual asked for too little with the facility's certificates
@@ -396,6 +398,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [repairs-wait-for-each-ledger-call](ledger/repairs-wait-for-each-ledger-call.md): After a takeover, repairs waited for the ledger one call at a time
 - [rescued-ledger-erases-scan](ledger/rescued-ledger-erases-scan.md): The rescue of a damaged ledger had a complete scan erased
 - [serve-without-forgets-the-first](ledger/serve-without-forgets-the-first.md): A second `serve-without` took back the first
+- [sick-nodes-count-as-spares](ledger/sick-nodes-count-as-spares.md): A sick standby or member counted as a spare
 - [slow-ledger-disk](ledger/slow-ledger-disk.md): One slow ledger disk turned a restart into an outage
 - [slow-ledger-holds-up-writes](ledger/slow-ledger-holds-up-writes.md): With a slow ledger, every write waited to read the drains
 - [slow-takeover-with-long-scans](ledger/slow-takeover-with-long-scans.md): Many long scans, or a crowd of callers, could slow a takeover or cause one
@@ -498,6 +501,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [page-misnames-the-last-projection](series/page-misnames-the-last-projection.md): The page took a volume's last projection for its series'
 - [page-of-a-series-without-volumes](series/page-of-a-series-without-volumes.md): A series without volumes could not be shown
 - [page-swept-volume-0](series/page-swept-volume-0.md): The page swept volume 0
+- [pending-frames-stay](series/pending-frames-stay.md): A series never forgot its pending frames
 - [preview-keeps-series-from-stalling](series/preview-keeps-series-from-stalling.md): A preview kept a series from stalling
 - [recorded-windows-refuse-flags](series/recorded-windows-refuse-flags.md): A series' file refused flags that 0.9.0 took
 - [refused-file-spoils-a-series](series/refused-file-spoils-a-series.md): A refused file added frames to a stalled series
@@ -554,6 +558,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 
 ## Stores, repair, health and the archive
 
+- [a-standbys-file-deletes-scans](upkeep/a-standbys-file-deletes-scans.md): A line in a standby's file deleted scans at a takeover
 - [admission-ignores-the-archive](upkeep/admission-ignores-the-archive.md): Re-runs from a slow archive were late, and one that needed a lost frame never ended
 - [answered-results-lost](upkeep/answered-results-lost.md): A scan that resumed during a takeover never finished
 - [archive-claimed-on-trust](upkeep/archive-claimed-on-trust.md): An archive's first claim was taken on trust
@@ -648,10 +653,12 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [restored-drain-hides-stores](upkeep/restored-drain-hides-stores.md): A drain from the backup hid stores from `rebuild`
 - [results-on-unknown-stores](upkeep/results-on-unknown-stores.md): A leader blamed workers for slices on a store that it did not know
 - [retired-disk-vouches-for-a-copy](upkeep/retired-disk-vouches-for-a-copy.md): A retired disk let a copy of the cluster erase the original's archive
+- [scans-age-in-a-stopped-cluster](upkeep/scans-age-in-a-stopped-cluster.md): Scans aged while the ledger was stopped
 - [scans-that-wait-for-the-archive-go-unaudited](upkeep/scans-that-wait-for-the-archive-go-unaudited.md): Scans that waited for the archive were not audited
 - [second-copies-on-a-bare-mount-point](upkeep/second-copies-on-a-bare-mount-point.md): The archive's second copies went to a bare mount point
 - [signal-lost-while-forking](upkeep/signal-lost-while-forking.md): A store that had just started ignored SIGTERM
 - [slice-on-a-moved-store](upkeep/slice-on-a-moved-store.md): A slice was published with one copy on a moved store's old disk
+- [slices-beside-workers-in-one-rack](upkeep/slices-beside-workers-in-one-rack.md): Slices beside the workers had both copies in one rack
 - [slow-peer-keeps-a-drain-going](upkeep/slow-peer-keeps-a-drain-going.md): A drain under load never ended beside a slow store
 - [snapshot-erases-archive](upkeep/snapshot-erases-archive.md): A copy of a cluster could take the original's archive
 - [stale-orders-shun-a-sound-peer](upkeep/stale-orders-shun-a-sound-peer.md): Without a leader, a store went on shunning a peer that was back

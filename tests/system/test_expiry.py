@@ -4,6 +4,7 @@ import asyncio
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from checker.lab.layout import Layout
 from checker.sim.rebuilding import back_up, lose_the_ledger
@@ -53,6 +54,50 @@ async def test_a_scan_goes_at_the_time_in_its_status_unless_it_is_kept_or_unfini
         await client.keep("g/kept", False)
         await asyncio.sleep(3)
         assert await names(client) == {"g/unfinished"}
+
+
+async def restart_with(cluster, name, **settings):
+    usual, cluster.config = cluster.config, replace(cluster.config, **settings)
+    await cluster.stop(name)
+    cluster.start(name)
+    await asyncio.sleep(3)
+    cluster.config = usual
+
+
+@pytest.mark.parametrize(("leaders_s", "standbys_s"), [(None, 5), (5, None), (5, 1000), (1000, 5)])
+@simulated()
+async def test_no_scan_goes_on_the_word_of_one_coordinators_file(leaders_s, standbys_s):
+    cluster = await started(delete_after_s=leaders_s)
+    async with cluster.client() as client:
+        leader = (await client.cluster()).leader
+        (standby,) = {"coordinator-0", "coordinator-1"} - {leader}
+        await restart_with(cluster, standby, delete_after_s=standbys_s)
+        await run(client, "g/a")
+        due_at = leaders_s and standbys_s and pytest.approx(time.time() + 1000, abs=20)
+        assert (await client.status("g/a")).expires_at == due_at
+        assert "settings_differ" in {alarm.code for alarm in (await client.cluster()).health.alarms}
+        await asyncio.sleep(10)
+        cluster.kill(leader)
+        await asyncio.sleep(20)
+        assert (await client.status("g/a")).expires_at == due_at
+
+        await restart_with(cluster, leader, delete_after_s=5)
+        await restart_with(cluster, standby, delete_after_s=5)
+        await asyncio.sleep(60)
+        assert not await names(client)
+
+
+@simulated()
+async def test_a_scan_does_not_age_while_nobody_could_keep_it():
+    cluster = await started(delete_after_s=20)
+    async with cluster.client() as client:
+        await run(client, "g/a")
+        for action in cluster.pause, cluster.resume:
+            for name in "ledger-1", "ledger-2":
+                action(name)
+            await asyncio.sleep(30 if action == cluster.pause else 8)
+        assert (await client.status("g/a")).expires_at > time.time() + 5
+        assert (await client.keep("g/a")).kept
 
 
 @simulated()

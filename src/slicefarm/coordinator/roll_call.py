@@ -16,6 +16,7 @@ from aiohttp import web
 
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.health.roll import RollCall
+from slicefarm.coordinator.core.retention import Retention
 from slicefarm.ledger.protocol import Status
 from slicefarm.ledger.spares import fit_members, slow_members
 from slicefarm.model.changes import Changes
@@ -43,6 +44,7 @@ class _Candidacy(msgspec.Struct):
     nodes: set[str]
     """The stores and ledger members in its configuration."""
     lags: bool = False
+    retention: Retention | None = None
 
 
 class RollCaller:
@@ -69,7 +71,8 @@ class RollCaller:
     def route(self) -> web.RouteDef:
         async def could_lead(_: web.Request) -> web.Response:
             nodes = _described(self._config, self._config.membership)
-            return message_response(_Candidacy(self.is_able() and self._is_prepared(), nodes, self._lags()))
+            is_able = self.is_able() and self._is_prepared()
+            return message_response(_Candidacy(is_able, nodes, self._lags(), Retention.of(self._config)))
 
         return web.post(_PATH, could_lead)
 
@@ -95,7 +98,8 @@ class RollCaller:
             slow = slow_members(members)
             lagging = [name for answers in (members, standbys) for name, it in answers.items() if it.lags]
             self.latest = RollCall(
-                self._name, coordinators, serving, voters, leads, greeted, [*members], syncs_s, heard, slow, lagging
+                *(self._name, coordinators, serving, voters, leads, greeted, [*members], syncs_s, heard, slow, lagging),
+                retention={name: it.retention for name, it in standbys.items()} | {self._name: Retention.of(config)},
             )
             if farm:
                 farm.roll_called(self.latest)

@@ -30,7 +30,8 @@ class Membership(Mapping[str, StoreNode]):
         self.changes: Changes | None = None
         self.digest, self.relays = "", dict[str, str]()
         """Of those changes, and of the nodes that joined by them."""
-        self._ended_copies = ended_copies
+        self.ended_copies = ended_copies
+        """A leader sets it to what the coordinators agree on."""
         self._watchers: list[Callable[[], object]] = []
 
     def change(self, changes: Changes | None, among: Collection[Node] = ()) -> None:
@@ -49,7 +50,7 @@ class Membership(Mapping[str, StoreNode]):
 
     def under(self, changes: "Changes") -> "Membership":
         """The same file's, with these changes in place of those that it has heard of."""
-        members = Membership(*self._listed, self._ended_copies)
+        members = Membership(*self._listed, self.ended_copies)
         members.change(changes)
         return members
 
@@ -113,7 +114,7 @@ class Membership(Mapping[str, StoreNode]):
     def copies(self, ended: bool) -> int:
         """How many a scan should have of each frame and slice."""
         machines = self.machines(self.in_zone("tier")) if ended else 0
-        return max(2, min(machines, self._ended_copies or 2 + (machines >= _MACHINES_FOR_THREE_COPIES)))
+        return max(2, min(machines, self.ended_copies or 2 + (machines >= _MACHINES_FOR_THREE_COPIES)))
 
     def rack_of(self, name: str) -> str:
         """Where no racks are named, each machine is one."""

@@ -13,6 +13,7 @@ silences                      for how many seconds each store that is given up o
 unknown/ID/                   the stores that may hold a folder of this scan, which the ledger lacks
 roster, incidents             the workers that are not retired, and what went wrong lately: see `Logbook`
 service                       the `ServiceTime`
+retention                     the `Retention` that each coordinator last told of, if there are several
 usage/DAY/TERM, counted       what groups have `Used`, and the workers' counters that those sums have: see `Accounts`
 lost/GROUP/NAME/              what is `Absent` from a scan for good
 errands/ID/                   the name of a series whose segments are still to be deleted or archived
@@ -73,7 +74,7 @@ REBUILT_KEY = "rebuilt"
 DRAINING_KEY, SEALED_KEY = "draining", "sealed"
 RECENT_DRAINS_KEY = "recent-drains"
 """The start of the feed, and the nodes whose drain was asked for since that loss."""
-ARCHIVE_KEY = "archive"
+ARCHIVE_KEY, RETENTION_KEY = "archive", "retention"
 SILENCES_KEY, UNKNOWN_PREFIX = "silences", "unknown/"
 ROSTER_KEY, EPHEMERAL_KEY, INCIDENTS_KEY = "roster", "ephemeral", "incidents"
 LOST_PREFIX, ERRANDS_PREFIX, UNLISTED_PREFIX = "lost/", "errands/", "unlisted/"

@@ -44,9 +44,9 @@ async def get_usage(term: Term, request: web.Request) -> web.Response:
 
 async def get_expiring(term: Term, request: web.Request) -> web.Response:
     require_version(term, ACCOUNTS, "Expiry")
-    asked = request.query.get("after_s")
-    if not (after_s := term.farm.config.delete_after_s if asked is None else parse(asked, _Seconds, "after_s")):
-        raise invalid("The configuration has no delete_after_s, so nothing expires. Give a time to see what would.")
+    asked, agreed_s = request.query.get("after_s"), term.farm.catalog.retention.in_force.delete_after_s
+    if not (after_s := agreed_s if asked is None else parse(asked, _Seconds, "after_s")):
+        raise invalid("A coordinator has no delete_after_s, so nothing expires. Give a time to see what would.")
     await term.settle()
     sizes = {name: header.size_bytes async for name, header in due(term, after_s, request[GROUP])}
     names = list(sizes)[:MAX_LISTED_AS_EXPIRING]

@@ -20,6 +20,7 @@ from slicefarm.coordinator.core.catalog_view import CatalogView, Entry
 from slicefarm.coordinator.core.expiry import UNKNOWN_EPOCH, ServiceTime
 from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.coordinator.core.queued import Queued
+from slicefarm.coordinator.core.retention import Agreement
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.scan_values import (
     compacted_values,
@@ -84,6 +85,7 @@ class Catalog(CatalogView):
         """Takes the ledger's totals, losses and draining nodes. The active scans must be loaded next."""
         self.indexes = Indexes(values)
         self.accounts, self.service = Accounts(values), ServiceTime(values, self.indexes.feed_start)
+        self.retention = Agreement(values)
         self.draining: set[str] = decoded(values.get(DRAINING_KEY), set[str]) or set()
         self.sealed: set[str] = decoded(values.get(SEALED_KEY), set[str]) or set()
         """The draining stores that no new record of a frame or a slice may name."""

@@ -9,6 +9,7 @@ from slicefarm.coordinator.core.accounts import Accounts
 from slicefarm.coordinator.core.expiry import ServiceTime
 from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.coordinator.core.queued import Queued
+from slicefarm.coordinator.core.retention import Agreement
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.series import Series
@@ -35,6 +36,7 @@ class CatalogView:
     indexes: Indexes
     accounts: Accounts
     service: ServiceTime
+    retention: Agreement
     draining: Set[str]
     sealed: Set[str]
     _recent_drains: set[str]

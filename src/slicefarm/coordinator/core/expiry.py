@@ -1,7 +1,7 @@
 """When ended scans are deleted by their age. See journal/expiry-and-usage.md.
 
-Ages are in *service time*: the seconds for which this cluster has had leaders, by their monotonic clocks. It never runs
-ahead of real time, so no wall clock can make a scan go early.
+Ages are in *service time*: the seconds for which this cluster has served, by its leaders' monotonic clocks. It never
+runs ahead of real time, so no wall clock can make a scan go early.
 """
 
 import math

@@ -34,6 +34,7 @@ from slicefarm.coordinator.core.notes import Notes, Topic
 from slicefarm.coordinator.core.previewing import Previewing
 from slicefarm.coordinator.core.publishing import Publishing
 from slicefarm.coordinator.core.queued import Containing
+from slicefarm.coordinator.core.retention import Retention
 from slicefarm.coordinator.core.scan import ENDING_S, Scan
 from slicefarm.coordinator.core.scan_values import link_rerun
 from slicefarm.coordinator.core.series.segments import Segments
@@ -99,7 +100,7 @@ class Farm:
         self.placing = Placing(catalog, fleet)
         self.balancing = Balancing(fleet, audits)
         self.planner = Planner(
-            config, catalog, fleet, audits, self.balancing, self.findings, self.forgotten, losses, notes, clock
+            catalog, fleet, audits, self.balancing, self.findings, self.forgotten, losses, notes, clock
         )
         self.probes = Probes(fleet, config)
         self.tails = Tails(catalog, fleet, self.clocks, logbook, notes, self.counters, clock)
@@ -174,12 +175,12 @@ class Farm:
             notes,
             self._unknown_stores,
         )
-        self.statuses = Statuses(catalog, self.admission, losses, self.staffing, self.upkeep, config, clock, fleet)
+        self.statuses = Statuses(catalog, self.admission, losses, self.staffing, self.upkeep, clock, fleet)
+        self.roll_called(self.roll_call)
 
     def clock_advanced(self, by_s: float) -> None:
         """Unlike `time_passed`, this counts the time for which the leader was paused."""
         self.unix_s += by_s
-        self._catalog.service.advance(by_s)
 
     def version_reached(self, version: int) -> None:
         self._catalog.service.is_running = version >= ACCOUNTS
@@ -188,6 +189,7 @@ class Farm:
     def time_passed(self, elapsed_s: float, is_round: bool = True) -> None:
         """Rows are dealt only in a round of scheduling, or if some have just lost their worker."""
         expired = self.counters["expired_leases"]
+        self._catalog.service.advance(elapsed_s)
         held_up = any(scan.reads_archive or scan.blocked for scan in self.catalog.open.values())
         self.audits.survey_due |= self.fleet.time_passed(elapsed_s, held_up)
         self._silences.time_passed()
@@ -233,7 +235,11 @@ class Farm:
             self.segments.scan_loaded(scan)
 
     def roll_called(self, roll_call: RollCall) -> None:
-        self.roll_call = roll_call
+        self.roll_call, members, agreement = roll_call, self.fleet.members, self._catalog.retention
+        coordinators = (node.name for node in members.coordinators)
+        self._catalog.writes += agreement.hear(Retention.of(self.config), roll_call.retention, coordinators)
+        copies, members.ended_copies = members.copies(ended=True), agreement.in_force.ended_copies
+        self.audits.survey_due |= copies != members.copies(ended=True)
 
     def link_probe_changed(self, order: LinkProbe | None) -> None:
         """One has begun, or with None has ended. Its answers gather in `probes.answers`."""

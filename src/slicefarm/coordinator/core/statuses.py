@@ -22,7 +22,6 @@ from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.events import Upkeep
 from slicefarm.coordinator.core.upkeep.losses import Losses
 from slicefarm.model.api import WAITS_FOR_FRAMES, ScanStatus
-from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.records import Header
 from slicefarm.model.segments import outer_id
@@ -41,7 +40,6 @@ class Statuses:
     _losses: Losses
     _staffing: Staffing
     _upkeep: Upkeep
-    _config: ClusterConfig
     _unix_s: Callable[[], float]
     _fleet: Fleet
     _prospects: WeakKeyDictionary[Queued, _Prospect] = field(default_factory=WeakKeyDictionary)
@@ -83,7 +81,7 @@ class Statuses:
         return self._with_archive_trouble(self._with_expiry(self._losses.shown_in(header.summary), header), header.id)
 
     def _with_expiry(self, status: ScanStatus, header: Header) -> ScanStatus:
-        if not (after_s := self._config.delete_after_s):
+        if not (after_s := self._catalog.retention.in_force.delete_after_s):
             return replace(status, kept=True) if header.kept else status
         left_s = (service := self._catalog.service).left_s(header, after_s)
         expires_at = None if math.isinf(left_s) else math.floor(self._unix_s() + left_s)

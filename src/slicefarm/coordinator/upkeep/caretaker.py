@@ -49,7 +49,7 @@ class Caretaker:
             self.scrubber.run(),
             self._keep_giving_turns(),
             keep_spreading_tombstones(self._term),
-            *([keep_expiring(self._term, after_s)] if (after_s := self._farm.config.delete_after_s) else []),
+            keep_expiring(self._term),
         )
 
     async def _keep_giving_turns(self) -> NoReturn:

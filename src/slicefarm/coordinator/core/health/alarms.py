@@ -63,6 +63,10 @@ _WARNINGS = {
         "The leader and {store} disagree on a store's rack, machine or zone, so new copies may have to be moved.",
         "Run `slicefarm join` for the stores whose entries have changed, or restart all nodes with the same file.",
     ),
+    "settings_differ": (
+        "The coordinators' files differ in {names}, so the value that keeps the most data is used.",
+        "Give all coordinators the same, and restart them.",
+    ),
     "standby_down": (
         "The leader lacks {standby}.",
         "Start {them} again with the leader's configuration, or mend what the log names.",

@@ -4,6 +4,7 @@ from collections.abc import Collection, Mapping, Set
 from dataclasses import dataclass, field
 
 from slicefarm.coordinator.core.health.alarms import Names
+from slicefarm.coordinator.core.retention import Retention
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.health import RoleHealth
 from slicefarm.model.roles import Role
@@ -32,9 +33,11 @@ class RollCall:
     heard: Collection[str] = ()
     """The ledger's members that another member hears, at the address that it has."""
     slow: Collection[str] = ()
-    """The ledger's members whose disks are too slow for a majority to rely on."""
+    """The ledger's members whose disks or networks are too slow for a majority to rely on."""
     lagging: Collection[str] = ()
     """The members and standbys whose networks are far slower than their rivals'."""
+    retention: Mapping[str, Retention | None] = field(default_factory=dict)
+    """What the caller and the standbys that answered have in their files."""
 
     @property
     def quick_ledgers(self) -> set[str]:
@@ -57,7 +60,7 @@ class RollCall:
         )
         spare = len(self.quick_ledgers) - (self.voters // 2 + 1)
         return (
-            role_health("coordinator", len(able), coordinators, len(able - out_of_reach) - 1),
+            role_health("coordinator", len(able), coordinators, len(able - out_of_reach - {*self.lagging}) - 1),
             role_health("ledger", len(self.ledgers), ledgers, spare),
         )
 

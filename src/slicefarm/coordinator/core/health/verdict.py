@@ -79,6 +79,7 @@ def judge(farm: Farm, leader: str) -> Health:
             f"{node.name} at {node.url}" for node, at_s in fleet.old_selves.items() if fleet.now_s - at_s < STORE_LOST_S
         ],
         "racks_differ": [name for name, report in up.items() if _places_stores_otherwise(report, fleet)],
+        "settings_differ": farm.catalog.retention.disputed,
         "no_room_for_repairs": sorted(farm.findings.without_room),
         "no_room_for_third_copies": sorted(farm.findings.only_twice),
         "store_full": [name for name in up if up[name].free_bytes < _NEARLY_FULL * up[name].total_bytes],
@@ -96,7 +97,7 @@ def judge(farm: Farm, leader: str) -> Health:
     found["slow_link"] = [*(f"that of {name}" for name in called.lagging), *found.get("slow_link", ())]
     found["missed_deadline"] = list(dict.fromkeys([*farm.tails.overdue_scans(), *found["missed_deadline"]]))
     found["wrong_result"] = {*found["wrong_result"], *(worker.report.name for worker in running if worker.set_aside)}
-    members, standing_by = fleet.members, {*called.coordinators} - unreached
+    members, standing_by = fleet.members, {*called.coordinators} - unreached - {*called.lagging}
     roles = [
         _with_racks(coordinators, members.coordinators, lambda left: bool(left & standing_by)),
         _with_racks(ledgers, members.ledgers, lambda left: 2 * len(left & called.quick_ledgers) > called.voters),
@@ -107,6 +108,7 @@ def judge(farm: Farm, leader: str) -> Health:
                 has_two_copies
                 and members.machines(left.intersection(tier) - unsound) >= 2
                 and not farm.findings.in_one_rack
+                and (farm.config.placement == "tier" or all(store.rack for store in members.values()))
             ),
         ),
         _with_racks(workers, at_work, lambda left: bool(left & able - cut_from_stores)),

@@ -25,7 +25,6 @@ from slicefarm.coordinator.core.upkeep.findings import Findings
 from slicefarm.coordinator.core.upkeep.forgotten import Forgotten
 from slicefarm.coordinator.core.upkeep.layouts import has_layout
 from slicefarm.coordinator.core.upkeep.losses import Losses
-from slicefarm.model.config import ClusterConfig
 from slicefarm.model.old_formats import has_stale_summary
 from slicefarm.model.records import Header
 from slicefarm.model.scan import group_of
@@ -40,7 +39,6 @@ _FORGIVE_S = 30.0
 
 @dataclass
 class Planner:
-    _config: ClusterConfig
     _catalog: CatalogView
     _fleet: Fleet
     _audits: Audits
@@ -177,7 +175,7 @@ class Planner:
 
     def belongs_in_archive(self, header: Header) -> bool:
         """Of a stored scan. The wall clock decides only when. A segment goes only with its series."""
-        after_s = self._config.archive_after_s
+        after_s = self._catalog.retention.in_force.archive_after_s
         is_old = after_s is not None and self._unix_s() + self._clock_step_s - (header.accepted_at or 0) > after_s
         return bool(header.archive) or (header.ended and is_old and not is_inner(header.id))
 

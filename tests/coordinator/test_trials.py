@@ -3,7 +3,7 @@
 import pytest
 
 from slicefarm.model.errors import Problem
-from slicefarm.model.steps import Installed, Step, engine_with
+from slicefarm.model.steps import Installed, Step, engine_with, with_found
 from tests.coordinator.stage import ENGINE, Stage, settings
 
 ASKED = settings(steps=["smooth:width=2"])
@@ -20,7 +20,11 @@ def answer(stage, *answers):
         stage.accept("g/a", ASKED)
     (trial,) = stage.report("w0", []).trials
     for name, own in zip(stage.workers, answers, strict=True):
-        engines = () if not isinstance(own, tuple) else (engine_with(ENGINE, own),)
+        engines = (
+            ()
+            if not isinstance(own, tuple)
+            else tuple(engine_with(ENGINE, it) for it in (own, with_found(own, code="")))
+        )
         stage.workers[name] = {"tried": {trial.id: own} if own else {}, "other_engines": engines}
     stage.wait(0.2)
 
@@ -100,3 +104,55 @@ def test_corrections_wait_for_the_cluster_s_version(correction):
     for ask in (lambda: stage.accept("g/b", settings(**correction)), lambda: stage.rerun("g/b", scan, **correction)):
         with pytest.raises(Problem, match=f"{next(iter(correction))} needs cluster version 8"):
             ask()
+
+
+@pytest.mark.parametrize(("version", "able"), [(8, {"w0", "w1", "w2"}), (9, {"w1", "w2"})])
+def test_from_version_9_a_scan_is_tied_to_its_steps_files(version, able):
+    (stage := Stage(workers=3)).farm.version_reached(version)
+    answers = [with_found(found(digest=""), code=code) for code in "abb"]
+    answer(stage, *answers)
+    scan = stage.accept("g/a", ASKED)
+    forms = {f"w{k}": (own, with_found(own, code="")) for k, own in enumerate(answers)}
+    assert {name for name in forms if scan.header.engine in [engine_with(ENGINE, it) for it in forms[name]]} == able
+    assert scan.declared.own_steps[0].found.values == {"width": 2}
+
+
+def ask(stage, name, width):
+    with pytest.raises(Problem, match="trying"):
+        stage.accept(name, settings(steps=[f"smooth:width={width}"]))
+
+
+def test_a_group_s_trials_keep_out_no_other_s_and_end_when_nobody_asks():
+    stage = Stage()
+    for width in range(20):
+        ask(stage, "greedy/a", width)
+    ask(stage, "g/a", 99)
+    assert [trial.group for trial in stage.report("w0", []).trials] == ["greedy", "greedy", "g"]
+    stage.wait(31)
+    assert not stage.report("w0", []).trials
+
+
+def test_a_worker_is_told_of_a_few_trials_at_a_time_and_only_once():
+    stage, held, told = Stage(), [], []
+    for width in range(6):
+        ask(stage, f"g{width}/a", width)
+    for _ in range(3):
+        stage.workers["w0"] = {"trials": held}
+        trials = stage.report("w0", []).trials
+        held, told = [trial.id for trial in trials], [*told, sum(bool(trial.steps) for trial in trials)]
+    assert told == [4, 2, 0] and len(held) == 6
+
+
+def test_lost_slices_of_a_step_that_no_worker_has_any_more_give_up_their_place_and_say_why():
+    answer(stage := Stage(), *[with_found(found(), code="c")] * 2)
+    stage.save(scan := stage.accept("g/a", ASKED))
+    for row in range(ASKED.slices):
+        stage.result("w0", scan, row, engine=scan.header.engine)
+    assert stage.farm.restoring.audited(scan, scan, ["slices/3"], [])
+    stage.wait(0.2)
+    engine = stage.report("w0", []).trials[0].id
+    assert engine == engine_with(ENGINE, found())  # Other files may give the same slice.
+    stage.workers = {name: {"tried": {engine: "It has other code."}} for name in stage.workers}
+    stage.wait(0.2)
+    assert not stage.farm.restoring.audited(scan, scan, ["slices/3"], []) and not stage.farm.catalog.restoring
+    assert "no worker has the scan's steps as they were" in str(stage.farm.statuses.of(scan).warnings)

@@ -1,5 +1,6 @@
 """A beamline's own steps on a cluster."""
 
+import contextlib
 import json
 import os
 import re
@@ -266,3 +267,19 @@ def test_a_user_s_text_reaches_the_terminal_without_its_codes(installed, farm_of
     farm.wait(scan, "failed")
     for shown in (slicefarm("scans").stdout, refusal("rerun", scan.name, "again")):
         assert ascii(title)[1:-1] in shown and "\x1b" not in shown
+
+
+def test_a_scan_waits_for_its_step_s_code_if_that_is_replaced_and_no_process_has_it(installed, farm_of_one):
+    farm, file = farm_of_one, installed / "step_examples.py"
+    old = file.read_text()
+    farm.open(scan := random_scan(steps=["flip"]))
+    file.write_text(f"{old}\n# Changed.\n")
+    for child in psutil.Process().children(recursive=True):
+        with contextlib.suppress(psutil.Error):
+            if "host.py" in " ".join(child.cmdline()):
+                child.kill()
+    farm.send(scan, scan.slots)
+    eventually(lambda: "for the steps flip 1.0" in str(farm.status(scan)))
+    assert (farm.status(scan)["state"], farm.status(scan)["final_slices"]) == ("reconstructing", 0)
+    file.write_text(old)
+    farm.check(scan)

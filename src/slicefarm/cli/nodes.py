@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import functools
 import gc
 import logging
 import os
@@ -195,8 +196,10 @@ def _run(name: str, node: Coroutine[Any, Any, object], trimming: bool = True) ->
         if trimming:
             keep_trimming()
         task = asyncio.create_task(node)
-        for number in (signal.SIGINT, signal.SIGTERM):
-            asyncio.get_running_loop().add_signal_handler(number, task.cancel)
+        loop = asyncio.get_running_loop()
+        loop.add_signal_handler(signal.SIGINT, task.cancel)
+        # Slurm sends this to all of a job's processes, and its script passes it on. Only the first counts.
+        loop.add_signal_handler(signal.SIGTERM, functools.cache(task.cancel))
         log.info("%s is starting, as process %d", name, os.getpid(), extra={"event": "starting", "pid": os.getpid()})
         task.add_done_callback(lambda _: _exit_soon(0 if task.cancelled() or not task.exception() else 1))
         with contextlib.suppress(asyncio.CancelledError):

@@ -54,5 +54,5 @@ class Threads:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self.hosts.keep_only()
+        self.hosts.close()
         self._team = None  # The threads end with the last reference, so a running `add` finishes safely.

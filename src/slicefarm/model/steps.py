@@ -9,18 +9,19 @@ from typing import Any, Literal, NamedTuple
 
 import msgspec
 import xxhash
+from msgspec.structs import replace
 
 from slicefarm.model.errors import Problem, invalid
 
 Stage = Literal["projection", "sinogram", "slice"]
-Code = tuple[str, str, str]
-"""A step's name, its version and its digest. Code may be replaced without a new version."""
 
 MOST_STEPS, MOST_VALUES_BYTES, MOST_DEPTH = 16, 10_000, 32
 BLOCK_ROWS = 8
 """A step on projections gets the volume's rows in such blocks, so that no task's shape can show in a slice."""
 FAILED = "step_failed"
 """The code of a problem that any worker would meet with this scan."""
+REPLACED = "step_replaced"
+"""That of a machine which no longer has the code that was tried."""
 
 
 class Sizes(NamedTuple):
@@ -40,6 +41,8 @@ class Installed(msgspec.Struct, frozen=True, kw_only=True):
     sizes: Sizes
     values: dict[str, Any] = {}
     """Those that it was tried with. A sweep calls it with others."""
+    code: str = ""
+    """A digest of its files, which may be replaced without a new version. Before cluster version 9 it is empty."""
     digest: str = ""
     """Empty if it gave no result, or not always the same one."""
     fault: str = ""
@@ -99,10 +102,6 @@ class Step(msgspec.Struct, frozen=True, eq=False, dict=True, omit_defaults=True,
         assert self.installed, f"Step {self.name!r} has not been tried."
         return self.installed
 
-    @property
-    def code(self) -> Code:
-        return self.name, self.found.version, self.found.digest
-
     @functools.cached_property
     def _values_json(self) -> str:
         return json.dumps(self.values, sort_keys=True, allow_nan=False)
@@ -123,7 +122,16 @@ class Trial(msgspec.Struct, frozen=True):
 
     id: str
     steps: tuple[Step, ...]
+    """Left out for a worker that has said that it holds them."""
     sizes: Sizes
+    group: str = ""
+    """Whose usage it is."""
+    is_brief: bool = False
+    """The answer leaves out the values. A leader of 0.11.0 needs them."""
+
+
+def with_found(steps: Iterable[Step], **changes: Any) -> tuple[Step, ...]:
+    return tuple(replace(step, installed=replace(step.found, **changes)) for step in steps)
 
 
 def _too_long(name: str) -> Problem:
@@ -135,9 +143,17 @@ def failed(step: Step, what: str) -> Problem:
 
 
 def engine_with(engine: str, steps: Sequence[Step]) -> str:
-    """Steps are part of a scan's engine. So only workers with their versions, and the same bytes, get its rows."""
-    found = [(step._values_json, *step.code, step.found.margin_rows) for step in steps]
+    """Steps are part of a scan's engine. So only workers with their code, and the same bytes, get its rows."""
+    found = [
+        (step._values_json, step.name, it.version, it.digest, it.margin_rows, *filter(None, [it.code]))
+        for step in steps
+        for it in [step.found]
+    ]
     return f"{engine}+{xxhash.xxh3_64_hexdigest(json.dumps(found).encode())}" if steps else engine
+
+
+def without_steps(engine: str) -> str:
+    return engine.partition("+")[0]
 
 
 def at_stage(steps: Iterable[Step], stage: Stage) -> list[Step]:

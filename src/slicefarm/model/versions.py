@@ -47,6 +47,7 @@ BRIEF_REPORTS = 8
 SUMMONSES = 8
 CORRECTIONS = 8
 ACCOUNTS = 8
+CODE_OF_STEPS = 9
 
 
 class NodeVersion(msgspec.Struct, frozen=True):

@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from slicefarm.blobs.bands import unpack_from
 from slicefarm.blobs.heap import warm_heap
 from slicefarm.engine import RunningSum, Threads
+from slicefarm.engine.steps.hosts import Hosts
 from slicefarm.engine.sums_memory import KeptSector
 from slicefarm.model.bands import Bands
 from slicefarm.model.messages.work import Task
@@ -35,7 +36,7 @@ from slicefarm.worker.spilling import FiledMemory, Scratch, SectorFile
 from slicefarm.worker.witness import Witness
 
 MOST_WITH_STEPS = 64
-"""Jobs with a beamline's steps have so many lanes apart, since a step may be slow or hang."""
+"""Jobs with a beamline's steps have up to so many lanes apart, since a step may hang."""
 _SPEED_MEMORY_S = 1.5
 _MOST_WEIGHT = 0.5
 """One step cannot replace the speed: the process may have been paused during it."""
@@ -98,6 +99,7 @@ class Computer:
         stack: contextlib.ExitStack,
         scratch: Scratch | None = None,
         forks: Sequence[Fork] = (),
+        steps_bytes: float = math.inf,
     ) -> None:
         self.witness, self._scratch, self._forks = Witness(), scratch, forks
         self._cores, self._cap, self._usage = cores, gups * 1e9 if gups else math.inf, usage
@@ -105,10 +107,15 @@ class Computer:
         self._burners = stack.enter_context(ThreadPoolExecutor(cores))
         self._pool = stack.enter_context(ThreadPoolExecutor(cores))
         self._team_turns, self._seats = _Turns(self._pool), [_Turns(self._pool) for _ in range(cores)]
-        self.hosts, self.for_steps = self._threads.hosts, stack.enter_context(ThreadPoolExecutor(2 * MOST_WITH_STEPS))
-        stack.callback(self.hosts.keep_only)  # Those threads may be waiting for a step.
+        self.hosts, self.for_steps = (
+            Hosts(steps_bytes, cores + 1),
+            stack.enter_context(ThreadPoolExecutor(2 * MOST_WITH_STEPS)),
+        )
+        stack.callback(self.hosts.close)  # Those threads may be waiting for a step.
         self._pieces: WeakKeyDictionary[Job[Pixels], list[_Piece]] = WeakKeyDictionary()
         self.speed = Speed(math.inf, self._cap)
+        self.is_disturbed = False
+        """Trials of steps share the cores just now, so times say nothing of their speed."""
 
     @property
     def cpu_s(self) -> float:
@@ -134,7 +141,7 @@ class Computer:
         self._usage.updates += updates
         self._usage.computed(job.scan.group, elapsed_s)
         large = math.prod(work) * job.scan.settings.slice_columns >= _LARGE_STEP_SAMPLES
-        is_usual = not (job.scan.sweep or job.settings.corrections)
+        is_usual = not (job.scan.sweep or job.settings.corrections or self.is_disturbed)
         if elapsed_s and (large or (updates and elapsed_s >= _LEAST_MEASURED_S)) and is_usual:
             expected_s = self.speed.adding_s(job.as_summed, *work)
             weight = min(_MOST_WEIGHT, elapsed_s / _SPEED_MEMORY_S)
@@ -190,7 +197,8 @@ class Computer:
         """Measures the speed on a made-up chunk, when there is no real work to go by. One measurement is noisy."""
         self._threads.memory.lend()
         latest = await asyncio.wrap_future(self._team_turns.submit(self._probe_samples_per_s))
-        before = self.speed.samples_per_s
+        if (before := self.speed.samples_per_s) < math.inf and self.is_disturbed:
+            return
         self.speed = Speed(latest if before == math.inf else before + _MOST_WEIGHT * (latest - before), self._cap)
 
     def _piece(self, job: Job[Pixels], row: int) -> _Piece:
@@ -258,6 +266,7 @@ class Computer:
         take_memory_back(self._forks)
         threads = Threads(1) if piece.is_bundle else copy.copy(self._threads)
         threads.memory = FiledMemory(SectorFile.new(folder), folder, memory) if folder else memory
+        threads.hosts = self.hosts.of(job.task)
         sums = LocalSums(order, threads)
         if scan.settings.margin_rows:  # Its margins were planned into the memory that earlier sums have left.
             memory.lend()

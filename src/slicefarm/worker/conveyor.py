@@ -7,7 +7,7 @@ everywhere. Each stage serves the most urgent job that it can, so a job that wai
 import itertools
 import math
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Container, Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Generic, TypeVar
@@ -180,7 +180,11 @@ class Conveyor(Generic[Pixels]):
         job.transfer_ended(fetch.began_s, now_s, in_vain=not frames)
 
     def next_compute(
-        self, speed: Speed, with_steps: bool = False, adding: Iterable[ComputeChunk[Pixels]] = ()
+        self,
+        speed: Speed,
+        with_steps: bool = False,
+        adding: Iterable[ComputeChunk[Pixels]] = (),
+        held_back: Container[Job[Pixels]] = (),
     ) -> ComputeChunk[Pixels] | None:
         """Chunks must be added in the order in which they are handed out.
 
@@ -188,6 +192,7 @@ class Conveyor(Generic[Pixels]):
         """
         steps = Counter(seat for chunk in adding for seat in chunk.seats)
         ready = [job for job in self.jobs.values() if bool(job.settings.steps) == with_steps and job.can_add_more]
+        ready = [job for job in ready if job not in held_back]
         if not any(steps[seat] < _STEPS_A_SEAT for job in ready for seat in self._seats_of(job)):
             return None
         job = ready[0]

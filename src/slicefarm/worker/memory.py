@@ -15,6 +15,8 @@ __all__ = ["MemoryBudget", "Room", "allowed_bytes"]
 
 _SUMS_SHARE, _STAGING_SHARE, _RETURNING_SHARE, _PREVIEWS_SHARE = 0.5, 0.1, 0.2, 0.15
 """Sums go into the reserve first. The rest is for threads, scratch space and what the allocator keeps."""
+_STEPS_SHARE, _LENT_TO_STEPS, _LEAST_STEPS_BYTES = 0.05, 1 / 3, 300e6
+"""The processes of a beamline's steps have a share of their own, and may borrow from the sums."""
 _RESERVE_SHARE, _RESERVE_BYTES_A_CORE = 0.1, 600e6
 """A core that keeps up with the Kestrel scan holds up to 25 of its rows, or 580 MB."""
 _BYTES_A_FORK = 150e6
@@ -30,6 +32,7 @@ class MemoryBudget:
     returning_bytes: float
     most_reserve_bytes: float
     previews_bytes: float
+    own_steps_bytes: float = 0
 
     @classmethod
     def of(cls, settings: WorkerSettings, allowed_bytes: float, forks: int = 0) -> "MemoryBudget":
@@ -42,6 +45,7 @@ class MemoryBudget:
             allowed_bytes * _RETURNING_SHARE,
             min(wanted_bytes, allowed_bytes * _RESERVE_SHARE),
             min(allowed_bytes, psutil.virtual_memory().total) * _PREVIEWS_SHARE,
+            min(allowed_bytes, psutil.virtual_memory().total) * _STEPS_SHARE,
         )
 
     def reserve_bytes(self, settings: WorkerSettings, cores: int) -> int:
@@ -53,6 +57,16 @@ class MemoryBudget:
     def spare_bytes(self) -> float:
         """The cores either add or finish slices, so sums in files can borrow this for a moment."""
         return min(self.returning_bytes, _RETURNING_SHARE * psutil.virtual_memory().total)
+
+    @property
+    def steps_bytes(self) -> float:
+        """For the processes of steps, and for their trials."""
+        lent_bytes = self.sums_bytes * _LENT_TO_STEPS
+        return min(self.own_steps_bytes + lent_bytes, max(_LEAST_STEPS_BYTES, lent_bytes))
+
+    def left_for_sums(self, steps_bytes: float) -> float:
+        """While the processes of steps take so much."""
+        return self.sums_bytes - min(max(0, steps_bytes - self.own_steps_bytes), self.sums_bytes * _LENT_TO_STEPS)
 
     def can_return_more(self, slices_bytes: float) -> bool:
         """Whether another slice may set out while these are on their way. One always may."""

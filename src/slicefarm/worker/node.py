@@ -34,7 +34,7 @@ from slicefarm.model.messages.workers import WINDOW_S, Part, Usage, WorkerOrders
 from slicefarm.model.nodes import Placement
 from slicefarm.model.records import Record
 from slicefarm.model.report import RowCheck
-from slicefarm.model.steps import FAILED, engine_with
+from slicefarm.model.steps import FAILED, REPLACED, engine_with
 from slicefarm.model.versions import KNOWN
 from slicefarm.net.calls import node_session
 from slicefarm.net.complaints import Complaints
@@ -65,8 +65,8 @@ from slicefarm.worker.returning import Returner
 from slicefarm.worker.searching import search
 from slicefarm.worker.spilling import Scratch, scratch_folder
 from slicefarm.worker.stages import Stage, keep_stepping
+from slicefarm.worker.stepping import Stepping
 from slicefarm.worker.testimony import LastWords
-from slicefarm.worker.trials import Trials
 
 log = logging.getLogger(__name__)
 
@@ -151,9 +151,12 @@ class _Worker:
         self._leader, self._stores = leader, stores
         self._fetcher = Fetcher(self._stores, self._usage, self._cache)
         self._scratch, self._spare_bytes = Scratch(settings.limit_share), self._memory.spare_bytes
-        self._computer = Computer(self._cores, settings.gups, self._usage, stack, self._scratch, forks)
-        self._trials = Trials(self._computer.hosts, self._computer.for_steps)
-        self.own_test = OwnTest(self._computer.calibrate)
+        self._computer = Computer(
+            self._cores, settings.gups, self._usage, stack, self._scratch, forks, self._memory.steps_bytes
+        )
+        self.own_test = own_test = OwnTest(self._computer.calibrate)
+        self._stepping = Stepping(self._conveyor, self._computer, self._cores, self._usage, lambda: own_test.with_steps)
+        self._trials = self._stepping.trials
         self._returner = Returner(name, config.placement if self._behind_link else "tier", self._stores, self._usage)
         self._packers = stack.enter_context(ThreadPoolExecutor(self._cores))
         self._pairs = Pairs(stores, self._usage)
@@ -180,7 +183,7 @@ class _Worker:
         return self._computer.witness.watching(msgspec.msgpack.encode(LastWords(config, zone, report)))
 
     async def run(self) -> None:
-        conveyor = self._conveyor
+        conveyor, stepping = self._conveyor, self._stepping
 
         def of_jobs(
             lanes: int, next_step: Callable[[], Any], take: Callable[[Any], Awaitable[None]], on_threads: bool = False
@@ -190,7 +193,13 @@ class _Worker:
             return Stage(lanes, next_step, contained, lambda step: on_threads or conveyor.holds(step.job))
 
         def next_chunk() -> ComputeChunk[Pixels] | None:
-            return conveyor.next_compute(self._computer.speed, adding=adding.running.values())
+            return conveyor.next_compute(
+                self._computer.speed, adding=adding.running.values(), held_back=stepping.held_back
+            )
+
+        def after_each_round() -> None:
+            stepping.line_up(adding.running.values())
+            self._time_starvation()
 
         def next_fetch() -> FetchChunk[Pixels] | None:
             lanes = sum(chunk.share_to_come / chunk.job.scan.windows.lag for chunk in fetching.running.values())
@@ -203,7 +212,8 @@ class _Worker:
             fetching,
             of_jobs(_FETCH_LANES, lambda: conveyor.next_fetch(time.monotonic(), from_archive=True), self._fetch),
             adding,
-            of_jobs(MOST_WITH_STEPS, lambda: conveyor.next_compute(self._computer.speed, True), self._add, True),
+            of_jobs(MOST_WITH_STEPS, lambda: stepping.next_chunk(adding.running.values()), self._add, True),
+            Stage(MOST_WITH_STEPS, self._trials.next_trial, self._trials.make),
             of_jobs(MOST_SENDS, lambda: conveyor.next_send(time.monotonic()), self._send),
             of_jobs(MOST_SENDS, lambda: self._unchecked.popleft() if self._unchecked else None, self._tell_checked),
             of_jobs(self._cores, self._next_return, self._pack, on_threads=True),
@@ -219,7 +229,8 @@ class _Worker:
                 self._stores.members, partial(self._stores.members.in_zone, "tier")
             ),
             self._leader.keep_greeting(),
-            keep_stepping(stages, self._news, self._time_starvation),
+            keep_stepping(stages, self._news, after_each_round),
+            stepping.keep_looking(self._news),
             self._previewer.keep_previewing(self._news),
             self._keep_sending_checks(),
             self._cache_room.keep_looking(),
@@ -251,7 +262,7 @@ class _Worker:
             self._stores.down, self._leader.hold_s = set(orders.stores_down), orders.hold_s
             self._stores.crowded, self._stores.homes = orders.crowding, orders.homes
             self._stores.members.change(orders.members)
-            self._trials.ordered(orders.trials, self.own_test.with_steps)
+            self._trials.ordered(orders.trials)
             self._parts[:0] = self._courier.saved_parts() if orders.term != self._conveyor.term else []
             with self._hops.hearing(lambda: self._conveyor.scans):
                 for task, error in self._conveyor.orders_received(orders).items():
@@ -433,8 +444,14 @@ class _Worker:
         try:
             await take(step)
         except Exception as error:
-            if self._conveyor.holds(step.job) and not self._blame_scratch(step.job, error):
-                self._drop(step.job.task, error)
+            if not self._conveyor.holds(job := step.job) or self._blame_scratch(job, error):
+                return
+            if isinstance(error, Problem) and error.code == REPLACED:
+                log.warning("%s goes back: %s", job.task, error, extra={"event": "step_replaced"})
+                self._trials.doubt(engine_with(self.own_test.engines[job.scan.engine], job.settings.own_steps))
+                self._give_back(job.task)
+            else:
+                self._drop(job.task, error)
 
     def _blame_scratch(self, job: Job[Pixels], error: Exception) -> bool:
         """Gives up the disk if that has failed the job's sums, and returns whether it has."""
@@ -452,8 +469,11 @@ class _Worker:
     def _give_back_spilled_tasks(self) -> None:
         """The leader then gives it only what its memory holds."""
         for task in [task for task, job in self._conveyor.jobs.items() if job.scan.spills]:
-            self._conveyor.task_failed(task)
-            self._failures.append(Failure(task, "", secrets.token_hex(8), is_own_fault=True))
+            self._give_back(task)
+
+    def _give_back(self, task: Task) -> None:
+        self._conveyor.task_failed(task)
+        self._failures.append(Failure(task, "", secrets.token_hex(8), is_own_fault=True))
 
     def _drop(self, task: Task, error: Exception) -> None:
         log.error("%s failed.", task, exc_info=error)
@@ -468,26 +488,30 @@ class _Worker:
         return failures or None
 
     async def _blame(self, failures: list[Failure]) -> None:
-        """A worker that cannot even compute made-up frames is set aside instead, and so blames no scan."""
+        """A worker that cannot even compute made-up frames is set aside instead, and so blames no scan.
+
+        Nor does one that is stopping, since that signal may have ended what a step has started.
+        """
         if await self.own_test.calibrates():
-            self._failures += failures
+            self._failures += [replace(it, is_own_fault=self._last_tasks is not None) for it in failures]
 
     def _report(self) -> WorkerReport:
         conveyor, parts, self._parts = self._conveyor, self._parts, []
-        engines = [*self.own_test.engines.values(), *self._trials.engines(self.own_test.with_steps)]
+        engines = [*self.own_test.engines.values(), *self._trials.engines()]
         return WorkerReport(
             name=self._name,
             boot=self._boot,
             engine=(shared := self.own_test.engines.get(VERSIONS[KNOWN.oldest], "")),
             other_engines=tuple(each for each in engines if each != shared),
             tried=self._trials.answers(),
+            trials=self._trials.ids(),
             behind_link=self._behind_link,
             rack=self._rack,
             is_ephemeral=self._is_ephemeral,
             members=self._stores.members.digest,
             cores=self._cores,
             cpus=own_cpus(),
-            memory_bytes=self._memory.sums_bytes,
+            memory_bytes=self._memory.left_for_sums(sum(self._computer.hosts.sizes_bytes())),
             staging_bytes=self._memory.staging_bytes,
             scratch_bytes=self._scratch.size_bytes,
             spare_bytes=self._spare_bytes,

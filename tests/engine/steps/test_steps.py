@@ -135,8 +135,8 @@ def test_another_version_or_other_bytes_make_another_engine(threads, monkeypatch
         found.append(trial())
     first, again, *others = (engine_with("fourier", steps) for steps in found)
     assert first == again and len({first, *others}) == 3
-    with pytest.raises(Problem, match=r"is now at version 2, not 1\.0"):
-        SCAN.volume(threads, steps=found[0])
+    with engine.Threads(1) as fresh, pytest.raises(Problem, match=r"is now at version 2, not 1\.0"):
+        SCAN.volume(fresh, steps=found[0])
 
 
 @pytest.mark.parametrize("sweep", [None, Sweep(row=3, setting="steps.scale_slice.factor", values=(2,))])

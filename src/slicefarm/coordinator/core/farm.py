@@ -63,7 +63,7 @@ from slicefarm.model.messages.stores import StoreOrders, StoreReport
 from slicefarm.model.messages.workers import WorkerOrders, WorkerReport
 from slicefarm.model.records import Header
 from slicefarm.model.segments import outer_id
-from slicefarm.model.versions import ACCOUNTS, SUMMONSES
+from slicefarm.model.versions import ACCOUNTS, CODE_OF_STEPS, SUMMONSES
 
 _CLOCKS_READ = 8
 """The next leader must hear of one of them."""
@@ -185,6 +185,7 @@ class Farm:
     def version_reached(self, version: int) -> None:
         self._catalog.service.is_running = version >= ACCOUNTS
         self.fleet.leaders_summon = version >= SUMMONSES
+        self._trials.keeps_code = version >= CODE_OF_STEPS
 
     def time_passed(self, elapsed_s: float, is_round: bool = True) -> None:
         """Rows are dealt only in a round of scheduling, or if some have just lost their worker."""
@@ -362,7 +363,7 @@ class Farm:
         orders = orders_for(worker, self._catalog.leasable, self.fleet, self._term, self.containing)
         homes = {(scan_id := outer_id(news.scan_id)): self.fleet.homes.get(scan_id, []) for news in orders.scans}
         members = self.fleet.members.news_for(worker.report.members)
-        gone, trials = self.kept.gone(worker), self._trials.orders
+        gone, trials = self.kept.gone(worker), self._trials.orders_for(worker.report)
         avoided, worker.hold_s = self._stores_to_avoid(), orders.hold_s
         return replace(orders, stores_down=avoided, homes=homes, members=members, gone=gone, trials=trials)
 

@@ -1,49 +1,130 @@
 """The program in which one step of a beamline's runs, so that its hanging or crashing harms nothing else.
 
-`hosts.py` starts it as a script, and it imports nothing of slicefarm, which would take longer than all the rest.
+`process.py` starts it as a script, and it imports nothing of slicefarm, which would take longer than all the rest.
 """
 
+import ast
 import contextlib
 import fcntl
+import hashlib
 import importlib.metadata
+import importlib.util
 import inspect
 import os
 import signal
 import sys
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from multiprocessing.connection import Connection
+from pathlib import Path
 from typing import Any
 
 import numpy as np
+import xxhash
 
 GROUP = "slicefarm.steps"
 _MOST_CHARACTERS = 1000
-_STAGES, _MOST_MARGIN_ROWS = ("projection", "sinogram", "slice"), 256
+_STAGES, MOST_MARGIN_ROWS = ("projection", "sinogram", "slice"), 256
+STOPS = {signal.SIGINT, signal.SIGTERM}
+"""All of a service's processes may get these, and then they are no step's fault."""
+_NO_STEPS_CODE = {*sys.stdlib_module_names, "__main__", "numpy", "scipy", "slicefarm"}
+"""These are upgraded with the worker, while scans run. The sample shows what that changes."""
 
 
-def loaded(name: str, values: dict[str, Any]) -> Any:
+class _Code:
+    """All the files of a step's own package, and the source of the packages that it imports."""
+
+    def __init__(self, module: str) -> None:
+        """Before that is imported."""
+        self._own = module.partition(".")[0]
+        self._loaded = {self._own}
+        self._digests = self._read([self._own, *_imported_by(_files_of(self._own, is_own=True))])
+        self._modules = 0
+        sys.meta_path.insert(0, self)
+
+    def find_spec(self, name: str, *_: object, **__: object) -> None:
+        """Python asks this about each new module. It notes those that the step's code imports, and finds none."""
+        caller = sys._getframe(1)
+        importers = (frame.f_globals.get("__name__", "").partition(".")[0] for frame, _ in traceback.walk_stack(caller))
+        if next((it for it in importers if "importlib" not in it and it != "__main__"), "") in self._loaded:
+            self._loaded |= {name.partition(".")[0]} - _NO_STEPS_CODE
+
+    def digest(self) -> str:
+        """Once it is imported."""
+        sys.meta_path.remove(self)
+        self._digests |= self._read(self._loaded - self._digests.keys())
+        return xxhash.xxh3_128_hexdigest(repr(sorted(it for it in self._digests.items() if it[1])).encode())
+
+    def may_be_mixed(self) -> bool:
+        """Whether it has imported more since the last look, and its files are no longer the same."""
+        has_imported, self._modules = len(sys.modules) != self._modules, len(sys.modules)
+        return has_imported and self._read(self._digests) != self._digests
+
+    def _read(self, packages: Iterable[str]) -> dict[str, list[str]]:
+        def digest_of(file: Path) -> str:
+            with file.open("rb") as opened:
+                return hashlib.file_digest(opened, xxhash.xxh3_128).hexdigest()
+
+        return {
+            package: [f"{file.name} {digest_of(file)}" for file in _files_of(package, package == self._own)]
+            for package in {*packages} - (_NO_STEPS_CODE - {self._own})
+        }
+
+
+def _files_of(package: str, is_own: bool) -> list[Path]:
+    try:
+        spec = importlib.util.find_spec(package)
+    except (ImportError, ValueError):  # It was made up by another module.
+        return []
+    if not spec or not spec.submodule_search_locations:
+        return [Path(spec.origin)] if spec and spec.origin and os.access(spec.origin, os.F_OK) else []
+    files = []
+    for top in spec.submodule_search_locations:
+        for folder, folders, names in os.walk(top):
+            folders[:] = sorted(name for name in folders if name != "__pycache__" and name[0] != ".")
+            files += [Path(folder, name) for name in sorted(names) if name[0] != "." and (is_own or name[-3:] == ".py")]
+    return [file for file in files if os.access(file, os.F_OK)]  # A link may lead nowhere.
+
+
+def _imported_by(files: list[Path]) -> Iterator[str]:
+    """Also within functions, which may import only for some data."""
+    for file in (file for file in files if file.suffix == ".py"):
+        with contextlib.suppress(SyntaxError, ValueError):
+            for node in ast.walk(ast.parse(file.read_bytes())):
+                if isinstance(node, ast.Import):
+                    yield from (alias.name.partition(".")[0] for alias in node.names)
+                elif isinstance(node, ast.ImportFrom) and node.module and not node.level:
+                    yield node.module.partition(".")[0]
+
+
+def lack_of(name: str, every: importlib.metadata.EntryPoints) -> str | None:
+    if not (entries := every.select(name=name)):
+        return _plain(f"is not installed. The steps are: {', '.join(sorted(every.names)) or 'none'}.")
+    places = sorted({entry.value for entry in entries})
+    return _plain(f"is installed twice, as {' and '.join(places)}.") if len(places) > 1 else None
+
+
+def loaded(name: str, values: dict[str, Any]) -> tuple[Any, _Code] | str:
     """The step, or in words why it cannot be called with these values."""
     every = importlib.metadata.entry_points(group=GROUP)
-    if not (entries := every.select(name=name)):
-        return f"is not installed. The steps are: {', '.join(sorted(every.names)) or 'none'}."
-    if len(places := sorted({entry.value for entry in entries})) > 1:
-        return f"is installed twice, as {' and '.join(places)}."
+    if lack := lack_of(name, every):
+        return lack
     try:
-        step = entries[name].load()
+        code = _Code(every[name].module)
+        step = every[name].load()
     except BaseException as error:
         return f"cannot be loaded: {_told(error)}"
     margin = getattr(step, "margin_rows", 0)
     if not (callable(step) and hasattr(step, "version") and getattr(step, "stage", None) in _STAGES):
         return f"must be a function with a `version`, and with a `stage` that is one of {', '.join(_STAGES)}."
-    if margin not in range(1 + _MOST_MARGIN_ROWS * (step.stage == "projection")):
-        return f"has margin_rows {margin!r}. That is from 0 to {_MOST_MARGIN_ROWS}, and only for steps on projections."
+    if margin not in range(1 + MOST_MARGIN_ROWS * (step.stage == "projection")):
+        return f"has margin_rows {margin!r}. That is from 0 to {MOST_MARGIN_ROWS}, and only for steps on projections."
     try:
         with contextlib.suppress(ValueError):  # A compiled function may have no signature.
             inspect.signature(step).bind(None, **values)
     except TypeError as error:
         return f"does not take these values: {error}."
-    return step
+    return step, code
 
 
 def about(step: Any) -> tuple[str, str, int]:
@@ -76,28 +157,54 @@ def _told(error: BaseException) -> str:
 
 
 def _serve(parent: Connection) -> None:
-    sys.path[:], name, values = parent.recv()
-    step = loaded(name, values)
-    parent.send(_plain(step) if isinstance(step, str) else about(step))
+    path, name, values = parent.recv()
+    sys.path[:] = dict.fromkeys([*path, *sys.path])  # A step that was installed since may have added to it.
+    if isinstance(found := loaded(name, values), str):
+        parent.send(_plain(found))
+        return
+    step, code = found
+    parent.send((*about(step), code.digest()))
     while True:
-        shape, values = parent.recv()
-        for data in np.frombuffer(parent.recv_bytes(), np.float32).reshape(shape):
-            if isinstance(result := called(step, data, values), str):
-                parent.send_bytes(b"")
-                parent.send(_plain(result))
-                break
-            parent.send_bytes(result.reshape(-1).data)
+        _answer(parent, step, code)
+
+
+def _answer(parent: Connection, step: Any, code: _Code) -> None:
+    shape, values = parent.recv()
+    for data in np.frombuffer(parent.recv_bytes(), np.float32).reshape(shape):
+        result = called(step, data, values)
+        if isinstance(result := "" if code.may_be_mixed() else result, str):
+            parent.send_bytes(b"")
+            parent.send(_plain(result))
+            return
+        parent.send_bytes(result.reshape(-1).data)
 
 
 def _end_with_parent(lifeline: int) -> None:
-    """The kernel sends SIGIO once the pipe's other end is closed. That ends even a step that never lets Python run."""
-    for number in (signal.SIGINT, signal.SIGTERM):  # A whole group may get these, and then they are no step's fault.
-        signal.signal(number, signal.SIG_IGN)
-    fcntl.fcntl(lifeline, fcntl.F_SETOWN, os.getpid())
+    """The kernel kills this process's group once the pipe's other end is closed, even while it is paused."""
+    fcntl.fcntl(lifeline, fcntl.F_SETOWN, -os.getpid())
+    fcntl.fcntl(lifeline, fcntl.F_SETSIG, signal.SIGKILL)
     fcntl.fcntl(lifeline, fcntl.F_SETFL, os.O_ASYNC)
+
+
+def _outlast_stops() -> None:
+    """The step's own children do not, since a pool ends them with these signals. They are blocked at the start."""
+
+    def handle(handler: Any) -> None:
+        for number in STOPS:
+            signal.signal(number, handler)
+            signal.siginterrupt(number, False)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, STOPS)
+
+    handle(lambda *_: None)
+    os.register_at_fork(
+        before=lambda: signal.pthread_sigmask(signal.SIG_BLOCK, STOPS),
+        after_in_parent=lambda: signal.pthread_sigmask(signal.SIG_UNBLOCK, STOPS),
+        after_in_child=lambda: handle(signal.SIG_DFL),
+    )
 
 
 if __name__ == "__main__":
     _end_with_parent(sys.stdin.fileno())
+    _outlast_stops()
     with contextlib.suppress(EOFError, ConnectionError):
         _serve(Connection(int(sys.argv[1])))

@@ -1,139 +1,168 @@
-"""Calling a beamline's steps in processes of their own, each of which is kept for further calls."""
+"""Calling a beamline's steps in processes of their own, which are kept for further calls as far as memory allows."""
 
 import contextlib
-import os
-import signal
-import subprocess
-import sys
+import copy
+import math
 import threading
-from collections import defaultdict
-from collections.abc import Collection, Iterator
-from multiprocessing.connection import Pipe
-from pathlib import Path
-from typing import Any
+import time
+from collections import Counter
+from collections.abc import Collection, Hashable, Iterator
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
 
-from slicefarm.engine.steps.sample import digest_of, sample_for
-from slicefarm.model.errors import Problem, invalid, unavailable
-from slicefarm.model.steps import Code, Step, failed
+from slicefarm.engine.steps.process import Host, replaced
+from slicefarm.engine.steps.sample import digest_of, sample_for, trial_key
+from slicefarm.engine.steps.turns import Turn, Turns
+from slicefarm.model.errors import Problem
+from slicefarm.model.steps import REPLACED, Step
 
 PATIENCE_S, _PATIENCE_FACTOR = 20.0, 50
 """A call hangs once it has taken so long, and so many times as long as on the sample besides."""
-_LOADING_S = 60.0
-_TICK_S = 0.25
-"""Waits are counted in these, so a pause of the whole machine counts as one."""
-_ONE_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMBA_NUM_THREADS"), "1")
-"""Each core has its own process, and a sum's last bits may depend on the number of threads."""
-
-
-class Host:
-    """One process. A `Problem` from it with the code `FAILED` is the step's fault."""
-
-    def __init__(self, step: Step) -> None:
-        self._connection, far = Pipe()
-        with far:
-            command = [sys.executable, "-P", str(Path(__file__).with_name("host.py")), str(far.fileno())]
-            self._process = subprocess.Popen(
-                command, stdin=subprocess.PIPE, pass_fds=[far.fileno()], env=os.environ | _ONE_THREAD
-            )
-
-    def load(self, step: Step) -> tuple[str, Any, int]:
-        """Its version, its stage and its margin."""
-        with self._noting_its_end(step):
-            self._connection.send((sys.path, step.name, step.values))
-            self._wait(step, _LOADING_S)
-            about: tuple[str, Any, int] | str = self._connection.recv()
-        if isinstance(about, str):
-            raise invalid(f"Step {step.name!r} {about}")
-        return about
-
-    def call(self, step: Step, stack: np.ndarray, patience_s: float) -> np.ndarray:
-        """Once for each of the stack's arrays."""
-        stack, results = np.ascontiguousarray(stack, np.float32), np.empty(stack.shape, np.float32)
-        with self._noting_its_end(step):
-            self._connection.send((stack.shape, step.values))
-            self._connection.send_bytes(stack.reshape(-1).data)
-            for result in results:
-                self._wait(step, patience_s)
-                if not self._connection.recv_bytes_into(result.reshape(-1)):
-                    raise failed(step, self._connection.recv())
-        return results
-
-    def kill(self) -> None:
-        """Any thread may call this. A call that is under way then raises."""
-        self._process.kill()
-
-    def close(self) -> None:
-        with self._process, self._connection:
-            self.kill()
-
-    def _wait(self, step: Step, patience_s: float) -> None:
-        if not any(self._connection.poll(_TICK_S) for _ in range(round(patience_s / _TICK_S))):
-            raise failed(step, f"hung: it gave no answer in {patience_s:.0f} s.") from TimeoutError()
-
-    @contextlib.contextmanager
-    def _noting_its_end(self, step: Step) -> Iterator[None]:
-        try:
-            yield
-        except (EOFError, OSError):
-            self.kill()
-            if (status := self._process.wait()) == -signal.SIGKILL:
-                raise unavailable(f"Step {step.name!r} was killed, perhaps for lack of memory.") from None
-            how = signal.strsignal(-status) if status < 0 else f"it ended its process with the status {status}"
-            raise failed(step, f"crashed: {how}.") from None
-
-
-def _require_as_tried(host: Host, step: Step, patience_s: float) -> None:
-    """A new process loads whatever is installed by now."""
-    found, tried = step.found, replace(step, values=step.found.values)
-    if (version := host.load(step)[0]) != found.version:
-        raise Problem(409, "conflict", f"Step {step.name!r} is now at version {version}, not {found.version}.")
-    if found.digest and digest_of(host.call(tried, sample_for(found), patience_s)) != found.digest:
-        how = "gives other bytes on the sample than when it was tried, so it has been replaced or is not deterministic"
-        raise Problem(409, "conflict", f"Step {step.name!r} {how}.")
+DUE_S, _DUE_FACTOR = 1.0, 2
+"""Likewise, it is overdue."""
+LEAST_PROCESS_BYTES = 50e6
+_LOOK_S = 0.005
 
 
 class Hosts:
-    """As many as are called at once. Any thread may use it."""
+    """Any thread may use it. Idle processes are ended while all together take more than `most_bytes`."""
 
-    def __init__(self) -> None:
-        self._lock = threading.Lock()
-        self._idle = defaultdict[Code, list[Host]](list)
-        self._busy: dict[Host, Code | None] = {}
-        """Each with its step's code, once that is known."""
+    def __init__(self, most_bytes: float = math.inf, most_idle: float = math.inf) -> None:
+        """`most_idle` is for one step's code."""
+        self.turns, self.most_bytes, self._most_idle = Turns(), most_bytes, most_idle
+        self._lock, self._idle, self._busy = threading.Lock(), list[Host](), set[Host]()
+        self._owner: Hashable = None
+
+    def of(self, owner: Hashable) -> "Hosts":
+        """The same processes, for calls that take this owner's turn."""
+        own = copy.copy(self)
+        own._owner = owner
+        return own
+
+    def sizes_bytes(self) -> list[float]:
+        with self._lock:
+            return [max(LEAST_PROCESS_BYTES, host.size_bytes) for host in (*self._idle, *self._busy)]
 
     def call(self, step: Step, stack: np.ndarray) -> np.ndarray:
-        with self._lock:
-            kept = self._idle[step.code].pop() if self._idle[step.code] else None
-        with self.using(host := kept or Host(step), step.code):
-            patience_s = PATIENCE_S + _PATIENCE_FACTOR * step.found.seconds
-            if not kept:
-                _require_as_tried(host, step, patience_s)
-            return host.call(step, stack, patience_s)
+        """Only ever with the code that was tried. Once that is replaced, the processes that still have it serve."""
+        patience_s = PATIENCE_S + _PATIENCE_FACTOR * step.found.seconds
+        with self.turn(DUE_S + _DUE_FACTOR * step.found.seconds) as turn:
+            while True:
+                kept = self._kept_for(step, turn)
+                try:
+                    with self.using(host := kept or Host(step.name), turn):
+                        if _is_as_tried(host, step, patience_s):
+                            return host.call(step, stack, patience_s)
+                except Problem as problem:
+                    if problem.code != REPLACED or not self._keep_the_last(step):
+                        raise
+                    continue
+                if not kept:
+                    how = "gives other bytes on the sample than when it was tried"
+                    why = "so it has been replaced or is not deterministic"
+                    raise Problem(409, "conflict", f"Step {step.name!r} {how}, {why}.")
+
+    def turn(self, due_s: float) -> contextlib.AbstractContextManager[Turn]:
+        return self.turns.taking(self._owner, due_s)
 
     @contextlib.contextmanager
-    def using(self, host: Host, code: Code | None = None) -> Iterator[Host]:
-        """With a `code`, it is kept afterwards, unless something went wrong."""
+    def using(self, host: Host, turn: Turn) -> Iterator[Host]:
+        """It is kept afterwards, unless something went wrong."""
         with self._lock:
-            self._busy[host] = code
-        is_sound = False
+            self._busy.add(host)
+            self._trim()
+        is_sound, host.on_wait = False, partial(self.turns.waited, turn)
         try:
+            self.turns.attach(turn, host)
             yield host
+            host.measure()
+            self.turns.attach(turn, None)
             is_sound = True
         finally:
+            self.turns.detach(turn)
             with self._lock:
-                if (code := self._busy.pop(host, None)) and is_sound:
-                    self._idle[code].append(host)
-                else:
-                    host.close()
+                self._busy.remove(host)
+                self._idle.append(host) if is_sound else host.close()
+                self._trim()
 
-    def keep_only(self, codes: Collection[Code | None] = ()) -> None:
-        """Ends the others, also in the middle of a call."""
+    def keep_only(self, steps: Collection[Step] = ()) -> None:
+        """Ends the idle processes of all other code."""
         with self._lock:
-            for host in [host for code in self._idle.keys() - codes for host in self._idle.pop(code)]:
-                host.close()
-            for host in [host for host, code in self._busy.items() if code not in codes]:
-                del self._busy[host]
-                host.kill()
+            for host in [host for host in self._idle if not any(_has_code_of(host, step) for step in steps)]:
+                self._end(host)
+
+    def close(self) -> None:
+        """Ends all, also in the middle of a call."""
+        self.turns.line_up({})
+        self.keep_only()
+
+    def _kept_for(self, step: Step, turn: Turn) -> Host | None:
+        """None if a new one should be started."""
+        key = trial_key(step)
+        while True:
+            with self._lock:
+                alike = self._fit_for(step)
+                if idle := [host for host in reversed(alike) if host not in self._busy]:
+                    if (host := max(idle, key=lambda host: key in host.digests)).has_ended:
+                        self._end(host)
+                        continue
+                    self._idle.remove(host)
+                    self._busy.add(host)
+                    return host
+                if not any(host.is_irreplaceable for host in alike):
+                    return None
+            time.sleep(_LOOK_S)
+            self.turns.waited(turn, math.inf)  # The one that it waits for may need its core.
+            self.turns.attach(turn, None)
+
+    def _keep_the_last(self, step: Step) -> bool:
+        """Returns whether any still have its code."""
+        with self._lock:
+            for host in (alike := self._fit_for(step)):
+                host.is_irreplaceable = True
+        return bool(alike)
+
+    def _fit_for(self, step: Step) -> list[Host]:
+        key, digest, hosts = trial_key(step), step.found.digest, (*self._busy, *self._idle)
+        return [host for host in hosts if _has_code_of(host, step) and host.digests.get(key, digest) == digest]
+
+    def _trim(self) -> None:
+        """The last process with some code goes last, since that code may be gone by the time that it is needed."""
+        while self._idle:
+            counts = Counter((host.name, host.about) for host in self._idle)
+            host = max(self._idle, key=lambda host: counts[host.name, host.about])
+            size_bytes = sum(max(LEAST_PROCESS_BYTES, each.size_bytes) for each in (*self._idle, *self._busy))
+            is_only_one = len(self._idle) + len(self._busy) == 1
+            if counts[host.name, host.about] <= self._most_idle and (size_bytes <= self.most_bytes or is_only_one):
+                return
+            self._end(host)
+
+    def _end(self, host: Host) -> None:
+        self._idle.remove(host)
+        host.close()
+
+
+def _has_code_of(host: Host, step: Step) -> bool:
+    about, found = host.about, step.found
+    return bool(about and (host.name, about.version) == (step.name, found.version) and found.code in ("", about.code))
+
+
+def _is_as_tried(host: Host, step: Step, patience_s: float) -> bool:
+    """A new process loads whatever is installed by now. A kept one may remember the values of earlier calls."""
+    found, key = step.found, trial_key(step)
+    if not host.about:
+        try:
+            version = host.load(step).version
+        except Problem as problem:
+            if problem.code != "invalid":
+                raise
+            raise replaced(step, f"is no longer as it was tried: {problem.detail.rstrip('.')}") from None
+        if version != found.version:
+            raise replaced(step, f"is now at version {version}, not {found.version}")
+        if not _has_code_of(host, step):
+            raise replaced(step, "has been replaced by other code of the same version")
+    if found.digest and key not in host.digests:
+        host.digests[key] = digest_of(host.call(replace(step, values=found.values), sample_for(found), patience_s))
+    return host.digests.get(key, "") == found.digest

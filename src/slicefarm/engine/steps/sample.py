@@ -1,15 +1,28 @@
 """The fixed data on which a step shows its bytes."""
 
+import msgspec
 import numpy as np
 import xxhash
 
-from slicefarm.model.steps import BLOCK_ROWS, Installed
+from slicefarm.engine.steps.host import MOST_MARGIN_ROWS
+from slicefarm.model.steps import BLOCK_ROWS, Installed, Sizes, Step
 
 _MOST_SAMPLE_SIDE = 4096
 
 
 def digest_of(result: np.ndarray) -> str:
     return xxhash.xxh3_64_hexdigest(result.data)
+
+
+def trial_key(step: Step) -> str:
+    """With the code, this decides the result on the sample."""
+    return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode((step.found.values, step.found.sizes)))
+
+
+def most_sample_bytes(sizes: Sizes) -> int:
+    """Of any stage."""
+    height = max(sizes.projections, sizes.slice_columns, BLOCK_ROWS + 2 * MOST_MARGIN_ROWS)
+    return 4 * min(height, _MOST_SAMPLE_SIDE) * min(max(sizes.columns, sizes.slice_columns), _MOST_SAMPLE_SIDE)
 
 
 def shape_for(found: Installed) -> tuple[int, int]:

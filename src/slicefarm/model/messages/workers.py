@@ -66,6 +66,8 @@ class WorkerReport(msgspec.Struct, frozen=True, kw_only=True):
     other_engines: tuple[str, ...] = ()
     tried: dict[str, tuple[Step, ...] | str] = {}
     """By a trial's id: its steps as they are installed here, or why they cannot be used."""
+    trials: list[str] | None = None
+    """The ids of all that it holds. A worker of 0.11.0 cannot tell."""
     release: str = SOFTWARE
     newest_version: int = KNOWN.newest
     behind_link: bool = True

@@ -27,7 +27,7 @@ from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.records import Header
-from slicefarm.model.scan import ScanSettings
+from slicefarm.model.scan import ScanSettings, group_of
 from slicefarm.model.segments import volumes_a_segment
 from slicefarm.model.versions import CORRECTIONS
 
@@ -67,13 +67,13 @@ class Accepting:
         token: str | None = None,
     ) -> None:
         """For a name that is not taken."""
-        settings = self._with_steps(settings)
+        settings = self._with_steps(name, settings)
         header = Header(new_id, "active", 0, self._staffing.engine_for(settings), accepted_at=unix_s, binds=binds)
         self._accept(new_scan(name, header, as_accepted(header.engine, settings)), token)
 
     def dry_run_requested(self, name: str, settings: ScanSettings) -> float | None:
         """Returns the tail that the scan could expect, or raises its refusal. Nobody waits or is moved for it."""
-        settings = self._with_steps(settings)
+        settings = self._with_steps(name, settings)
         header = Header("", "active", 0, self._staffing.engine_for(settings), accepted_at=self._unix_s())
         scan = new_scan(name, header, as_accepted(header.engine, settings))
         return self._admission.expected_tail_s(scan, self._admit(scan, dry_run=True))
@@ -95,7 +95,7 @@ class Accepting:
             self._losses.require_references(lender.name)
         lost = self._losses.lost_to_rerun(source.name, asked.incomplete, has_lender=bool(lender))
         settings, origin = plan_rerun(source, asked, lost, lender, centered)
-        settings = self._with_steps(settings)
+        settings = self._with_steps(name, settings)
         if asked.volumes is None and earlier_volumes:
             origin = replace(origin, volumes_before_sweep=earlier_volumes)
         header = Header(
@@ -147,11 +147,11 @@ class Accepting:
                 text = f"Scan {scan.name!r} has not done as was forecast, and gets a new place in the queue."
                 self._notes.add("scan_overtaken", text, scan=scan.name)
 
-    def _with_steps(self, settings: ScanSettings) -> ScanSettings:
+    def _with_steps(self, name: str, settings: ScanSettings) -> ScanSettings:
         if settings.corrections and is_earlier(self._staffing.engine):
             advice = "Upgrade every node, and run `slicefarm finalize`."
             raise invalid(f"{' and '.join(settings.corrections)} needs cluster version {CORRECTIONS}. {advice}")
-        return self._trials.with_tried_steps(settings)
+        return self._trials.with_tried_steps(settings, group_of(name))
 
     def _give_places(self) -> None:
         """Stalled scans resume unasked. Those beyond the limits on running scans get the next places that come free."""

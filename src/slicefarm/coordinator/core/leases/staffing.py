@@ -72,6 +72,15 @@ class Staffing:
         reports = [worker.report for worker in self._fleet.healthy_workers()]
         return bool(reports) and all(it.runs(self.engine) and not it.runs(scan.header.engine) for it in reports)
 
+    def lacks_steps(self, scan: Queued) -> bool:
+        """Every worker has tried its steps, and none has them as they were."""
+        reports, engine = [worker.report for worker in self._fleet.workers_in_use()], scan.header.engine
+        return bool(reports) and all(engine in it.tried and not it.runs(engine) for it in reports)
+
+    @property
+    def now_s(self) -> float:
+        return self._fleet.now_s
+
     def lack_of_workers(self, scan: Queued) -> str | None:
         """A draining worker still finishes the rows that it holds."""
         if self.may_have_ended(scan):

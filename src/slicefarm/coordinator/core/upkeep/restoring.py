@@ -28,10 +28,13 @@ from slicefarm.engine.probe import PREVIOUS
 from slicefarm.model.messages.work import Result
 from slicefarm.model.old_formats import predates_sectors
 from slicefarm.model.segments import outer_id
+from slicefarm.model.steps import engine_with, with_found, without_steps
 
 SCANS_AT_ONCE = 16
 _MOST_MISMATCHES = 2
 """With the scan's own engine, the first may be one worker's fault."""
+_WITHOUT_STEPS_S = 600.0
+"""After so long, the workers are asked again for steps that they lacked."""
 
 
 class Restoring:
@@ -45,6 +48,7 @@ class Restoring:
         self._mismatches: Counter[str] = Counter()
         self._verdicts: dict[str, str] = {}
         """These two make this leader give up on a scan. The next one tries again."""
+        self._lacks_steps_until_s: dict[str, float] = {}
 
     def audited(
         self,
@@ -69,6 +73,8 @@ class Restoring:
         for stand_in in self._standing_in_for(scan.id):
             if stand_in.failures.verdict:
                 self._verdicts[scan.id] = stand_in.failures.verdict
+            elif self._staffing.lacks_steps(stand_in):
+                self._lacks_steps_until_s[scan.id] = self._staffing.now_s + _WITHOUT_STEPS_S
         if not source:
             hindrance = (
                 "The slices cannot be recomputed, since the scan with their frames was deleted or is out of reach."
@@ -77,6 +83,9 @@ class Restoring:
             hindrance = "The slices cannot be recomputed without all the frames."
         elif verdict := self._verdicts.get(scan.id):
             hindrance = f"Recomputing failed. {verdict}"
+        elif self._staffing.now_s < self._lacks_steps_until_s.get(scan.id, 0):
+            hindrance = "The slices cannot be recomputed, since no worker has the scan's steps as they were. "
+            hindrance += f"Install those again, or re-run {source.name!r}."
         elif self._mismatches[scan.id] >= _MOST_MISMATCHES:
             hindrance = f"They were made by the engine {scan.header.engine}, and now come out with other bytes. "
             hindrance += f"Re-run {source.name!r}."
@@ -100,7 +109,8 @@ class Restoring:
             return False
         stand_in = self._stand_ins.get(scan.id)
         if published.digest != result.record.digest:
-            self._mismatches[scan.home_id] += 1 if result.engine == scan.header.engine else _MOST_MISMATCHES
+            is_own_engine = without_steps(result.engine) == without_steps(scan.header.engine)
+            self._mismatches[scan.home_id] += 1 if is_own_engine else _MOST_MISMATCHES
             self.stop(scan.home_id)
         elif stand_in and result.row in stand_in.unpublished:
             self._counters["recomputed_slices"] += 1
@@ -116,12 +126,16 @@ class Restoring:
 
     def _start(self, scan: Scan, twin: Scan, sources: list[Stored], rows: set[int]) -> None:
         """It goes behind every accepted scan. Awaited rows go straight to the tier, where they must end up."""
-        settings, engine = scan.settings, scan.header.engine  # Its own engine chose the frames to skip.
+        settings, engine = scan.settings, without_steps(scan.header.engine)  # Its own engine chose the frames to skip.
+        if settings.own_steps:  # Their files may have changed, since the published digests judge the result.
+            settings = replace(settings, steps=with_found(settings.own_steps, code=""))
         stand_in = copy.copy(twin)
+        stand_in.header = replace(scan.header, engine=engine)
         if predates_sectors(engine):
             engine, stand_in.blanks = PREVIOUS, set()
-        elif self._staffing.lacks_workers(scan):
-            engine = self._staffing.engine_for(settings)
+        elif self._staffing.lacks_workers(stand_in):
+            engine = self._staffing.engine
+        engine = engine_with(engine, settings.own_steps)
         stand_in.header = replace(scan.header, phase="active", order=sys.maxsize, engine=engine)
         stand_in.unpublished, stand_in.awaited = rows, dict.fromkeys(rows, math.inf)
         stand_in.failures, stand_in.declared = Failures(), settings

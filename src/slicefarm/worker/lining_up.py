@@ -1,0 +1,61 @@
+"""Giving a beamline's steps, and their trials, their places among a worker's other work. Pure.
+
+Each job may use the cores that the more urgent ones leave. Trials belong to no accepted scan, but must not wait for a
+whole backlog. So they go ahead of each scan until they have cost it what it can spare.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Hashable, Iterable, Mapping, Sequence
+from typing import Any
+
+from slicefarm.model.scan import MAX_DEADLINE_S
+from slicefarm.worker.job import Job
+
+_SPARE_S = 1.2
+"""Of the 2 s by which later work may delay a scan."""
+
+
+class Line:
+    def __init__(self, cores: int) -> None:
+        self._cores = cores
+        self._lost_s: dict[str, float] = {}
+        """By scan: what trials have cost it since it last waited for frames."""
+        self._losing: set[str] = set()
+        self.cores_left: dict[Hashable, int] = {}
+        """For the tasks with steps and the trials, in their order: what the plain jobs before each leave."""
+        self.held_back: set[Job[Any]] = set()
+        """They begin no chunk, since earlier work has all the cores."""
+
+    def time_passed(self, trials_s: float) -> None:
+        """Trials have had all the cores for so long."""
+        for scan_id in self._losing:
+            self._lost_s[scan_id] += trials_s
+
+    def draw_up(
+        self,
+        jobs: Collection[Job[Any]],
+        trials: Sequence[Hashable],
+        plain: Mapping[Job[Any], Iterable[Hashable]],
+        on_time: Counter[Hashable],
+        overdue: Counter[Hashable],
+    ) -> None:
+        """The most urgent job comes first. `plain` has the cores that each is using, and the last two count calls."""
+        busy = {job.scan.id for job in jobs if job.computing or job.summed or job.can_add_more or job.is_behind}
+        behind = busy | {job.scan.id for job in jobs if job.computable and (job.unfetched or job.fetching)}
+        self._lost_s, self._losing = {scan_id: self._lost_s.get(scan_id, 0) for scan_id in behind}, busy
+        last = max((place for place, job in enumerate(jobs, 1) if not self._can_spare(job)), default=0)
+        self.cores_left, self.held_back, seats, calls = {}, set(), set[Hashable](), 0
+        for each in [*list(jobs)[:last], *trials, *list(jobs)[last:]]:
+            left = max(0, self._cores - len(seats))
+            if not isinstance(each, Job):
+                self.cores_left[each], calls = left, calls + on_time[each]
+            elif each.settings.steps:
+                self.held_back |= {each} if calls >= left else set()
+                self.cores_left[task := each.task] = left
+                calls += on_time[task] or bool(each.computing and not overdue[task])
+            else:
+                self.held_back |= {each} if calls and calls >= left else set()
+                seats.update(plain.get(each, ()))
+
+    def _can_spare(self, job: Job[Any]) -> bool:
+        return job.scan.settings.deadline_s >= MAX_DEADLINE_S or self._lost_s.get(job.scan.id, 0) < _SPARE_S

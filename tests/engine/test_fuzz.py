@@ -60,7 +60,7 @@ def test_any_counts_dark_and_gain_give_the_same_bounded_lines_everywhere(data, a
     for name in instruction_sets():
         lines = np.full((angles, rows, columns), np.nan, np.float32)
         _native.correct(name, *inputs, lines)
-        assert np.abs(lines).max() < 13.82
+        assert (np.abs(lines).max(axis=(0, 2)) < 13.82 + 1e4 * np.isnan(inputs[-1])).all()  # NaN means line integrals.
         results.add(lines.tobytes())
     assert len(results) == 1
     survives(_native.correct, with_one_spoilt(data, [name, *inputs, lines]))

@@ -48,6 +48,15 @@ class FlatField(NamedTuple):
         """With no dark and no ceiling."""
         return cls(np.zeros_like(gain), gain, np.full((len(gain), 1), np.inf, np.float32))
 
+    @classmethod
+    def of_lines(cls, gain: np.ndarray) -> "FlatField":
+        """For frames that hold line integrals, which are taken as they are. The ceiling is NaN to say so."""
+        return cls(np.zeros_like(gain), gain, np.full((len(gain), 1), np.nan, np.float32))
+
+    @property
+    def takes_lines(self) -> bool:
+        return bool(np.isnan(self.ceiling).all())
+
     def logarithms(self, frames: np.ndarray) -> np.ndarray:
         """ln T, mended and clamped exactly as a sum does it."""
         return self.corrected(frames)[0]
@@ -73,7 +82,7 @@ class FlatField(NamedTuple):
         least = self.dark + (np.finfo(np.float32).tiny if frames.dtype.kind == "f" else 0.5)
         counts = np.zeros(self.gain.shape, int)
         is_sound = ((frames.min(axis=0) >= least) & (frames.max(axis=0) < self.ceiling)) | np.isnan(self.gain)
-        for row in np.flatnonzero(~is_sound.all(axis=1)).tolist():
+        for row in () if self.takes_lines else np.flatnonzero(~is_sound.all(axis=1)).tolist():
             lines, runs = frames[:, row], functools.partial(sliding_window_view, window_shape=MAX_DEAD_RUN + 1, axis=1)
             starved = lines < least[row]
             opaque = runs(runs(np.pad(starved, [(0, 0), (MAX_DEAD_RUN,) * 2])).all(axis=2)).any(axis=2)

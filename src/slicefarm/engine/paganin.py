@@ -43,11 +43,14 @@ class Filter(NamedTuple):
 class Retrieval:
     """Filters the rows `own` of a band that has their margins, except beyond the detector's edges."""
 
-    def __init__(self, kernel: Filter, field: FlatField, own: slice, threads: Threads) -> None:
+    def __init__(
+        self, kernel: Filter, field: FlatField, own: slice, threads: Threads, beams: np.ndarray | None = None
+    ) -> None:
+        """The rows' `beams` are needed if the field does not show them."""
         self._tables = _tables(field.gain.shape[1], *kernel)
         self.raw_field, self._threads = field, threads
         self.ceiling = field.ceiling[own]
-        self._stretches = list(_stretches(field.beams(), own, kernel.margin))
+        self._stretches = list(_stretches(field.beams() if beams is None else beams, own, kernel.margin))
         self.field = FlatField.of_gain(field.gain[own] * 0 + 1)  # Bad pixels stay so.
         """For the frames that `filtered` gives."""
 

@@ -198,8 +198,11 @@ class RunningSum(Summing):
         for sums, _, unseen, filtering in watched:
             if unseen:
                 ones = np.ones_like(field.gain[sums])
-                for first, frames, factors in unseen.projections(self._screen.good[:, sums]):
-                    lines = Lines(frames, first, FlatField.of_gain(ones), factors)
+                for first, logarithms, factors in unseen.projections(self._screen.good[:, sums]):
+                    frames = -logarithms.astype(np.float32) if field.takes_lines else exp(logarithms)
+                    lines = Lines(
+                        frames, first, (field.of_lines if field.takes_lines else field.of_gain)(ones), factors
+                    )
                     lines.add_to(self._sums[sums], self._threads, unseen.opposite.native, (filtering, ones[0]))
                 self._continued[sums] = unseen.continued
 

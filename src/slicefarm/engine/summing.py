@@ -1,6 +1,7 @@
 """What happens to frames on their way into a sum, whichever way that sum is kept."""
 
 import abc
+import functools
 import itertools
 import threading
 from collections.abc import Iterable, Iterator, Sequence
@@ -19,7 +20,7 @@ from slicefarm.engine.plan import Plan
 from slicefarm.engine.resampling import Resampler
 from slicefarm.engine.rings import Stripes
 from slicefarm.engine.saturation import EVERY, clipped_pixels, declared_ceiling
-from slicefarm.engine.sectors.noise import Noise
+from slicefarm.engine.sectors.noise import Noise, Samples
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import GOOD, listed
 from slicefarm.engine.zingers import Zingers
@@ -30,6 +31,14 @@ from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 
 _T = TypeVar("_T")
+
+
+class Corrected(ScanSettings, frozen=True):
+    """Those of a sum behind engine/steps. It takes line integrals, which have had any phase retrieval."""
+
+    @functools.cached_property
+    def phase_rows(self) -> int:
+        return 0
 
 
 class _Calibration(NamedTuple):
@@ -88,6 +97,7 @@ class Summing(abc.ABC):
         """What turns transmissions by the opening flats into those of the scan's middle."""
         self._hindsight: Hindsight | None = None
         self._is_behind_the_seam = False
+        self._told: _Calibration | None = None
         self._judging: FlatField | None = None
         """The field by which lines are judged, if it is not the one that they are summed with."""
         self._watched: Stripes | None = None
@@ -175,6 +185,19 @@ class Summing(abc.ABC):
             if self._raw.bin > 1 and kind != "darks":
                 self._count_clipped_before_binning(kind, int(np.searchsorted(used, first)), frames)
             self._take(kind, self._resampler(frames), count)
+
+    def expect_lines(self, gain: np.ndarray, flats: np.ndarray, unit: float, samples: Samples) -> None:
+        """For `Corrected` settings, in place of darks and flats. Nothing here is judged again.
+
+        `gain` is 1, or NaN where columns are to be filled. The `flats` are lines that hold only the real ones' noise.
+        The projections will come divided by `unit`.
+        """
+        verdicts: dict[FrameKind, np.ndarray] = {"flats": np.full(flats.shape[:2], GOOD, np.uint8)}
+        self._told = _Calibration(FlatField.of_lines(gain), None, verdicts, self._saturated, flats)
+        self._given["flats"] = len(flats)
+        self._resampler.scale *= unit
+        if self._noise:
+            self._noise.go_by(samples)
 
     def add_lines(self, kind: FrameKind, lines: np.ndarray, count: int, readings: np.ndarray = NONE) -> None:
         """For engine/steps, in place of `add`: of the next `count` frames those that are used, already resampled.
@@ -267,6 +290,8 @@ class Summing(abc.ABC):
 
     def _calibration(self, unused: int) -> _Calibration:
         """Without so many of the last flats."""
+        if self._told:
+            return self._told
         darks, flats = map(np.concatenate, self._exposures.values())
         flats, change = flats[: self._settings.flats - unused], None
         field, verdicts, saturated = flat_field(self._settings, darks, flats)
@@ -290,7 +315,7 @@ class Summing(abc.ABC):
         self._zingers = Zingers(self._deciding) if self._settings.remove_zingers else None
         looks_back = defers and not self._is_behind_the_seam
         self._hindsight = Hindsight(field, self._own, self._settings, self._count) if looks_back else None
-        if self._filter.decay:
+        if self._filter.decay and not self._told:
             self._retrieval = Retrieval(self._filter, field, self._own, self._threads)
             field = self._retrieval.field
         self._screen = Screen(self._settings, self._arrange(self._views(field.lit(), self._centers), flats))

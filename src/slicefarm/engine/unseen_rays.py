@@ -15,7 +15,6 @@ from slicefarm.engine.angles import between
 from slicefarm.engine.drift import STEP_PIXELS, total
 from slicefarm.engine.medians import middle, scatter
 from slicefarm.engine.plan import Plan, plan_for
-from slicefarm.engine.rings import exp
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.selection import runs_of
 
@@ -55,7 +54,7 @@ class UnseenRays:
         self._shared[angles] = total(lines * self._shares)
 
     def projections(self, good: np.ndarray) -> Iterator[tuple[int, np.ndarray, np.ndarray]]:
-        """Once all are watched, runs of what to add: the first's place in `opposite`, transmissions, and factors."""
+        """Once all are watched, runs of what to add: the first's place in `opposite`, ln T, and factors."""
         is_level = middle(self._far_slopes.T).T < LEVEL_AIR
         air = np.where(is_level, self._far_edges, np.minimum(self._far_edges, MOST_AIR))
         self._edges -= air
@@ -75,7 +74,7 @@ class UnseenRays:
             for start in range(first, last + 1, step):
                 part = slice(start, min(start + step, last + 1))
                 # The sum already has the edge's value for ever, so this takes away what is too much.
-                yield start, exp(np.maximum(edges[part, :, None], 0) * (1 - self._shape(lengths[part]))), factors[part]
+                yield start, np.maximum(edges[part, :, None], 0) * (1 - self._shape(lengths[part])), factors[part]
 
     def _whole_totals(self, row: int, good: np.ndarray) -> np.ndarray:
         """For each projection that is alone. They come from the nearest pairs, since a wide sample's changes."""

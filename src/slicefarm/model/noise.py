@@ -2,7 +2,7 @@
 
 from msgspec import UNSET
 
-from slicefarm.model.engines import AsIn10
+from slicefarm.model.engines import AsIn10, AsIn11
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import LEAST_FLATS
 
@@ -20,7 +20,7 @@ def can_measure_noise(settings: ScanSettings) -> bool:
     A correction that changes the noise in a way that it cannot tell must make this false.
     """
     has_enough = min(settings.columns // settings.bin, settings.chosen.angles) >= _LEAST_SIDE
-    is_changed = settings.steps or (settings.paganin and settings.corrections)
+    is_changed = settings.steps or (settings.paganin and settings.corrections and isinstance(settings, AsIn11))
     return has_enough and not is_changed and not isinstance(settings, AsIn10)
 
 

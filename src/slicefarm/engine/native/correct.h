@@ -110,6 +110,28 @@ TARGET static bool correct_if_sound(const float *restrict counts, const float *r
     return sound;
 }
 
+/* No sample comes near this line integral. It keeps what a step returns from overflowing the sums. */
+static const float MAX_LINE = 1e4f;
+
+static inline bool holds_lines(const Frames *frames, ptrdiff_t row) { return isnan(frames->ceiling[row]); }
+
+/* For line integrals, which were judged and mended as counts. The gain is still a factor on their transmission. */
+TARGET static void apply_gain(const float *restrict integrals, const float *restrict gain, int columns,
+                              float *restrict line) {
+    char gap[MAX_COLUMNS];
+    for (int column = 0; column < columns; column++) {
+        const float floored = gain[column] > MIN_TRANSMISSION ? gain[column] : MIN_TRANSMISSION;
+        line[column] = floored < MAX_TRANSMISSION ? floored : MAX_TRANSMISSION;
+        gap[column] = gain[column] != gain[column];
+    }
+    apply(some_logarithms, line, columns);
+    for (int column = 0; column < columns; column++) {
+        const float below = integrals[column] < MAX_LINE ? integrals[column] : MAX_LINE;
+        line[column] -= below > -MAX_LINE ? below : -MAX_LINE;
+    }
+    fill_gaps(line, gap, columns);
+}
+
 /* Writes the logarithm of one line's transmission, and its counts. */
 TARGET static Tally correct(const Frames *frames, ptrdiff_t angle, ptrdiff_t row, float *restrict line,
                             float *restrict counts) {
@@ -120,6 +142,7 @@ TARGET static Tally correct(const Frames *frames, ptrdiff_t angle, ptrdiff_t row
     const uintptr_t next = (uintptr_t)pixels + frames->row_stride; /* Mostly the next line, which is asked for meanwhile. */
     const int pixel_bytes = frames->pixel_type == UINT8 ? 1 : frames->pixel_type == UINT16 ? 2 : 4;
     read_counts(pixels, frames->pixel_type, columns, counts);
+    if (holds_lines(frames, row)) return apply_gain(counts, gain, columns, line), (Tally){0};
     char suspect[MAX_COLUMNS];
     bool sound = true;
     for (int start = 0; start < columns; start += STRETCH) {

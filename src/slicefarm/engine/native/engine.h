@@ -82,7 +82,7 @@ typedef struct {
     ptrdiff_t frame_stride, row_stride; /* In bytes. */
     PixelType pixel_type;
     const float *dark, *gain; /* (row, column). A bad pixel's gain is NaN. */
-    const float *ceiling;     /* For each row, the count at which its pixels clip. */
+    const float *ceiling;     /* For each row, the count at which its pixels clip. With NaN, they hold line integrals. */
 } Frames;
 
 /* FIRST_LIGHT is good, and makes every earlier line of its row bad. verdicts.py has these three types too. */

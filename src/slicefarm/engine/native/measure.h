@@ -28,7 +28,7 @@ TARGET static Reading correct_and_measure(const Frames *frames, ptrdiff_t angle,
     const int columns = frames->columns;
     float counts[MAX_COLUMNS];
     const Tally tally = correct(frames, angle, row, line, counts);
-    if (columns < PARTS) return (Reading){.mended = tally.mended};
+    if (columns < PARTS || holds_lines(frames, row)) return (Reading){.mended = tally.mended};
     Reading reading = measure(line, columns);
     reading.mended = tally.mended;
     reading.blank = blankness(&reading, tally, counts, columns, frames->ceiling[row]);

@@ -5,7 +5,7 @@ Noise and roughness are mean squares over all the slice's pixels.
 
 import functools
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -14,6 +14,7 @@ from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.full_turn import View, column_shares
 from slicefarm.engine.medians import middle, scatter
 from slicefarm.engine.ramp import passed
+from slicefarm.engine.rings import exp
 from slicefarm.engine.tables import shared
 from slicefarm.model.noise import can_measure_noise, follows_noise
 from slicefarm.model.processing import FilterName
@@ -25,6 +26,8 @@ WATCHED = [first + k for first in range(0, 61, 15) for k in range(3)]
 _FREQUENCIES, _BIN = 512, 16
 _MOST_BIN_GAIN = 24
 """Binning lessens rounding 16-fold. If it takes much more of the noise, as with sharp filters, rounding is finer."""
+_DARKEST = 14
+"""In p."""
 _PLAINLY_LESS = 0.85
 """Of a variance. Two measurements of the same noise differ by less."""
 
@@ -32,6 +35,20 @@ _PLAINLY_LESS = 0.85
 def limits_rounding(settings: ScanSettings) -> bool:
     """Phase retrieval leaves noise that is too slight and too smooth for a slice's roughness to show it."""
     return bool(settings.paganin and settings.rms_tolerance) and can_measure_noise(settings)
+
+
+class Samples:
+    """Line integrals from in front of the corrections that would hide their noise: a filter, or a curve."""
+
+    def __init__(self, slope_at: Callable[[np.ndarray], np.ndarray]) -> None:
+        """What is summed changes by `slope_at` times as much as they do."""
+        self.slope_at, self.wanted, self.lines = slope_at, set[int](), dict[int, np.ndarray]()
+
+    def keep(self, first: int, lines: np.ndarray, rows: np.ndarray | None = None) -> np.ndarray:
+        """Any thread may call this. `rows` are (projection, sum), if the sums are not of all the lines."""
+        for number in self.wanted.intersection(range(first, first + len(lines))):
+            self.lines[number] = lines[number - first].copy() if rows is None else lines[number - first, rows[number]]
+        return lines
 
 
 class Noise:
@@ -45,6 +62,12 @@ class Noise:
         self._watched = sorted({*WATCHED, *later.tolist()})
         self._dimness: dict[int, np.ndarray] = {}
         self._of_flats = np.full((2, 1), math.inf, np.float32)
+        self._samples: Samples | None = None
+        self._slopes: dict[int, np.ndarray] = {}
+
+    def go_by(self, samples: Samples) -> None:
+        """In place of the frames. Each is kept before its projection is watched."""
+        self._samples, samples.wanted = samples, set(self._watched)
 
     def watch_views(self, views: Sequence[View], are_paired: Sequence[bool]) -> None:
         """For each sum. It is paired if every projection has an opposite one."""
@@ -63,10 +86,21 @@ class Noise:
         self._is_known = good.sum(axis=0) >= LEAST_FLATS
 
     def watch(self, first: int, frames: np.ndarray, field: FlatField) -> None:
+        if samples := self._samples:
+            for number in sorted(samples.wanted.intersection(range(first, first + len(frames)))):
+                self._watch_sample(number, field.logarithms(samples.lines.pop(number)[None])[0], samples)
+            return
         if wanted := [number - first for number in WATCHED if 0 <= number - first < len(frames)]:
             self._lines += list(field.logarithms(frames[wanted]))
         if numbers := [number for number in self._watched if 0 <= number - first < len(frames)]:
             self._dimness |= zip(numbers, _dimness(frames, np.array(numbers) - first, field), strict=True)
+
+    def _watch_sample(self, number: int, logarithms: np.ndarray, samples: Samples) -> None:
+        self._lines += [logarithms] * (number in WATCHED)
+        some = -logarithms[:, :: logarithms.shape[1] // 64]
+        self._dimness[number] = exp(middle(some)[:, 0].clip(-_DARKEST, _DARKEST))
+        slopes = np.abs(samples.slope_at(some))
+        self._slopes[number] = np.minimum(middle(slopes)[:, 0], np.cumsum(slopes, axis=1)[:, -1] / slopes.shape[1])
 
     def levels(self, good: np.ndarray, square_weight: float, decay: float) -> np.ndarray:
         """The roughness, the noise, and the noise once the slice is binned by 16, for each sum."""
@@ -79,6 +113,8 @@ class Noise:
         noisier = np.where(dimness < _PLAINLY_LESS, np.sqrt(dimness), noisier)  # The flats may have had less light.
         finest, usual = np.minimum(measured, self._of_flats * noisier)
         sigmas, gains = np.array([measured[0], usual, usual], float), _gains(settings.filter, settings.sharp, decay)
+        if self._slopes:
+            sigmas *= middle(np.stack([self._slopes[number] for number in WATCHED], axis=1))[:, 0]
         # At low frequencies the ramp is a difference over two columns. What the filter passes beyond that is finer.
         finer = max(0, 1 - 1 / (8 * math.pi * math.pi * gains[1]))
         self._unblurred = 1 - finer + finer * np.square(np.divide(finest, usual, np.ones_like(usual), where=usual > 0))
@@ -98,7 +134,8 @@ class Noise:
     @np.errstate(all="ignore")
     def _sure(self, levels: np.ndarray, good: np.ndarray, numbers: np.ndarray) -> np.ndarray:
         """The levels take the noise to be white and steady. But a scintillator blurs it, and more light lessens it."""
-        later, first = (_mean(np.stack([self._dimness[k] for k in some]), good[some]) for some in (numbers, WATCHED))
+        variances = self._dimness | {k: self._dimness[k] * slope * slope for k, slope in self._slopes.items()}
+        later, first = (_mean(np.stack([variances[k] for k in some]), good[some]) for some in (numbers, WATCHED))
         shares = np.fmin(later / first, 1) * np.stack([np.fmin(self._unblurred, 1), np.ones_like(later)])
         sure = levels[1:] * (np.where(shares < _PLAINLY_LESS, shares, 1) * self._is_known)
         return np.asarray(

@@ -1,7 +1,8 @@
-"""The seam for corrections: it stands in front of an ordinary sum, and hands that corrected transmissions.
+"""The seam for corrections: it stands in front of an ordinary sum, and hands that corrected line integrals.
 
 Projections pass through the stages as they come. If a stage needs whole sinograms, they are held in front of it, and
-go on with the last one. Bad projections are judged by what the detector measured, and not by what the steps made.
+go on with the last one. Pixels and frames are judged once, by what the detector measured. The sum takes what the stages
+made of them as it is.
 """
 
 import itertools
@@ -13,22 +14,27 @@ from typing import Any
 
 import numpy as np
 from msgspec import UNSET
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from slicefarm.engine.bad_projections import FEWEST_ANGLES
+from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.rounding import Rounded, rounded
 from slicefarm.engine.running_sum import RunningSum
+from slicefarm.engine.sectors.noise import Samples
+from slicefarm.engine.steps import as_in_11
 from slicefarm.engine.steps.closing_flats import ClosingFlats
 from slicefarm.engine.steps.detector import Calibration, Detector, resampler_of, transmissions
 from slicefarm.engine.steps.moving import Mover
+from slicefarm.engine.steps.own import slope_of, unit_of
 from slicefarm.engine.steps.stages import OnProjections, Stage, called_once, rows_read, stages_for, within
 from slicefarm.engine.steps.stripes import steadied_after
-from slicefarm.engine.summing import Summing
+from slicefarm.engine.summing import Corrected, Summing
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import READING
 from slicefarm.model.bands import Bands
+from slicefarm.model.engines import AsIn11
 from slicefarm.model.helix import Helix
-from slicefarm.model.noise import follows_noise, least_noise_share
+from slicefarm.model.noise import can_measure_noise, follows_noise, least_noise_share
 from slicefarm.model.processing import CORRECTIONS
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FrameKind, ScanSettings
@@ -42,15 +48,16 @@ _FEW_ROWS = 4
 
 def behind_the_seam(settings: ScanSettings) -> ScanSettings:
     """Those of the sum. It still bins and tilts, as far as that places and scales its slices."""
-    done: dict[str, Any] = dict.fromkeys(CORRECTIONS, UNSET) | {"paganin": None, "remove_zingers": False}
+    done: dict[str, Any] = dict.fromkeys(CORRECTIONS, UNSET) | {"remove_zingers": False}
+    done |= {} if can_measure_noise(settings) else {"paganin": None}  # The filter only tells the sum about the noise.
     done |= {"remove_rings": False, "ring_strength": None} if settings.removes_rings_first else {}
     done |= {"rows": settings.volume_rows, "helical_slices": UNSET}
     tolerance = UNSET if follows_noise(settings) else settings.rms_tolerance
-    return replace(
+    summed = replace(
         settings,
         dtype="float32",
         darks=0,
-        flats=_made_up_flats(settings) + (is_late := bool(late_flats(settings))),
+        flats=_flats_for_noise(settings) + (is_late := bool(late_flats(settings))),
         flat_value=None,
         saturation_value=None,
         closing_flats=int(is_late) or None,
@@ -59,11 +66,22 @@ def behind_the_seam(settings: ScanSettings) -> ScanSettings:
         tolerance=0 if at_stage(settings.own_steps, "slice") else tolerance,
         **done,
     )
+    return summed if isinstance(settings, AsIn11) else Corrected(**asdict(summed))
 
 
-def _made_up_flats(settings: ScanSettings) -> int:
+def _flats_for_noise(settings: ScanSettings) -> int:
     chosen = settings.chosen
     return min(2, max(1, chosen.flats - (chosen.closing_flats or 0) * bool(late_flats(settings))))
+
+
+def _gain_behind(settings: ScanSettings, field: FlatField) -> np.ndarray:
+    """The sum fills the columns behind slits, and also bad pixels, unless a stage may have moved others there."""
+    if not (settings.is_mapped or settings.steps):
+        return np.asarray(field.gain * 0 + 1)
+    gain = np.full_like(field.gain, np.nan)
+    for row, lit in zip(gain, field.lit(), strict=True):
+        row[lit.start : lit.stop] = 1
+    return gain
 
 
 def _is_put_off(settings: ScanSettings) -> bool:
@@ -132,6 +150,7 @@ class Corrector:
         mover = Mover(settings, rows, lines)
         self._homes, self._places = mover.homes(self._used), mover.places(self._used)
         """(projection, row): the line that speaks for each row. (projection, line): its binned row on the detector."""
+        self._unit = unit_of(settings.beam_hardening or (1,))
         self._usual_homes = self._homes[len(self._homes) // 2]
         self._given, self._seen = dict(calibration.given), 0
         self._readings = np.empty((len(self._used), len(lines)), READING)
@@ -194,12 +213,20 @@ class Corrector:
     def _begin(self) -> Detector:
         settings = self._settings
         detector = Detector(self._resampler.settings, self._calibration, self._places - self._calibration.lines.start)
-        self._stages = stages_for(settings, self._rows, detector.field, self._threads, self._readings, self._center)
+        curve, unit = (not settings.steps and settings.beam_hardening) or (1,), np.float32(self._unit)
+        samples = Samples(lambda lines: slope_of(lines, curve) / unit)
+        self._stages = stages_for(
+            settings, self._rows, detector, self._threads, self._readings, self._center, samples, self._homes
+        )
         self._early = list(itertools.takewhile(lambda stage: isinstance(stage, OnProjections), self._stages))
         if late_flats(settings):
             self._closing = ClosingFlats(detector.shares, detector.late_change, partial(_through, self._stages))
-        flats = detector.flats(self._usual_homes, _made_up_flats(settings))
-        self._sum.add_lines("flats", flats, len(flats))
+        homes, count = self._usual_homes, _flats_for_noise(settings)
+        if isinstance(settings, AsIn11):
+            self._sum.add_lines("flats", as_in_11.made_up_flats(detector, homes, count), count)
+        else:
+            noise, gain = detector.noise(homes), _gain_behind(settings, detector.field.part(homes))
+            self._sum.expect_lines(gain, np.stack([noise, -noise][:count]), self._unit, samples)
         return detector
 
     def _add_projections(self, frames: np.ndarray) -> None:
@@ -236,7 +263,11 @@ class Corrector:
         return first, lines
 
     def _finish(self, first: int, lines: np.ndarray, ready: np.ndarray, stages: slice = slice(None)) -> None:
-        transmissions(_through(self._stages[stages], first, lines), ready)
+        lines = _through(self._stages[stages], first, lines)
+        if isinstance(self._settings, AsIn11):
+            transmissions(lines, ready)
+        else:
+            np.multiply(lines, np.float32(1 / self._unit), out=ready)
 
     def _pass_on(self, first: int, ready: np.ndarray) -> None:
         """The sum also counts the projections that are not used."""

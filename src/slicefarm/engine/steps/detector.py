@@ -113,10 +113,13 @@ class Calibration:
         return FlatField(*self.pixels[:3])
 
     @functools.cached_property
+    def beams(self) -> np.ndarray:
+        return self.field.beams()
+
+    @functools.cached_property
     def unlit(self) -> np.ndarray:
         """Marks the rows that get no beam, and those that a map would blend with them. It needs all the rows."""
-        beams = self.field.beams()
-        is_dark = np.pad(~(beams >= least_beam(beams.tolist())), _TAPS)
+        is_dark = np.pad(~(self.beams >= least_beam(self.beams.tolist())), _TAPS)
         return np.asarray(sliding_window_view(is_dark, 2 * _TAPS + 1).any(axis=1))
 
     @property
@@ -210,14 +213,14 @@ class Detector:
         """Half the difference of two flats."""
         return np.asarray(self._pixels.noise[self._middle[rows]])
 
-    def flats(self, rows: np.ndarray, count: int) -> np.ndarray:
-        """One or two for a sum of transmissions. Their mean is 1, but they show the real ones' noise and slits."""
-        noise = self.noise(rows)
-        flats = np.stack([1 + noise, 1 - noise][:count])
-        for row, lit in enumerate(self._field(self._middle[rows]).lit()):
-            # The sum takes one more column for half shadow.
-            flats[:, row, : max(0, lit.start - 1)] = flats[:, row, lit.stop + 1 :] = 0
-        return flats
+    def rows_of(self, first: int, readings: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """(projection, line): where the lines with these readings are, and which measured nothing there."""
+        places, blank = self._places[first:][: len(readings)], readings["blank"] == FILL
+        return places, blank & ~self._calibration.unlit[places] if self._settings.helix else blank
+
+    def light(self, places: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """The gains in those places, and the beams."""
+        return self._pixels.gain[places], self._calibration.beams[places]
 
     def flaws(self, row: int, has_all_flats: bool) -> Flaws:
         """But for those of single projections."""

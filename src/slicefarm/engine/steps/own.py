@@ -1,6 +1,7 @@
 """Our own steps. They have the form of a beamline's, but are trusted to run in the engine's process."""
 
 import functools
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -18,6 +19,21 @@ def hardened(data: np.ndarray, coefficients: Sequence[float]) -> np.ndarray:
         result += np.float32(coefficient)
         result *= data
     return result
+
+
+def slope_of(data: np.ndarray, coefficients: Sequence[float]) -> np.ndarray:
+    """That of `hardened`."""
+    higher = [power * coefficient for power, coefficient in enumerate(coefficients[1:], 2)]
+    return np.asarray(hardened(data, higher or [0]) + np.float32(coefficients[0]))
+
+
+def unit_of(coefficients: Sequence[float]) -> float:
+    """A power of two near the curve's usual slope. Divided by it, a line integral is about as deep as it was measured.
+
+    Ring removal and a half acquisition's drift go by such depths.
+    """
+    slope = np.abs(hardened(np.array([0.5, 1], np.float32), coefficients) * [2, 1]).max().clip(1e-12, 1e12)
+    return math.ldexp(1, math.frexp(slope)[1] - 1)
 
 
 def sorted_median(sinogram: np.ndarray, reach: int) -> np.ndarray:

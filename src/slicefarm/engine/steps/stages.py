@@ -6,15 +6,18 @@ from typing import NamedTuple
 
 import numpy as np
 
-from slicefarm.engine.flat_field import FlatField
-from slicefarm.engine.paganin import Filter, Retrieval
-from slicefarm.engine.steps.detector import line_integrals, resampler_of, transmissions
+from slicefarm.engine.paganin import Filter
+from slicefarm.engine.sectors.noise import Samples
+from slicefarm.engine.steps import as_in_11
+from slicefarm.engine.steps.detector import Detector, resampler_of
 from slicefarm.engine.steps.hosts import Hosts
 from slicefarm.engine.steps.moving import Mover
 from slicefarm.engine.steps.own import hardened, sorted_median
+from slicefarm.engine.steps.phase import Retriever
 from slicefarm.engine.steps.stripes import Steadier, remove_rings
 from slicefarm.engine.steps.trial import NOT_DETERMINISTIC
 from slicefarm.engine.threads import Threads
+from slicefarm.model.engines import AsIn11
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.steps import BLOCK_ROWS, Step, failed, rows_for, widened
 
@@ -43,11 +46,18 @@ def _rows_moved(settings: ScanSettings, rows: range, margin: int = 0) -> range:
 
 
 def stages_for(
-    settings: ScanSettings, rows: range, field: FlatField, threads: Threads, readings: np.ndarray, center: float | None
+    settings: ScanSettings,
+    rows: range,
+    detector: Detector,
+    threads: Threads,
+    readings: np.ndarray,
+    center: float | None,
+    samples: Samples,
+    homes: np.ndarray,
 ) -> list[Stage]:
     """Stripes go first, while they are still sharp and on the detector's columns. `center` tells them from true rings.
 
-    `readings` are filled in as the projections come.
+    `readings` are filled in as the projections come. `homes` are the lines that speak for the rows, in each of those.
     """
     resampler = resampler_of(settings, read := rows_read(settings, rows), settings.with_margins(rows))
     steps = [step for step in settings.own_steps if step.found.stage != "slice"]
@@ -60,8 +70,12 @@ def stages_for(
         centers = resampler.centers(np.array([center], float))
         stages.append(OnSinograms(partial(remove_rings, resampler.settings.chosen, readings, centers, threads)))
     if settings.paganin:
-        field = FlatField.of_gain(np.ones_like(field.gain)) if settings.helix else field  # No line keeps its pixels.
-        stages.append(_retrieving(Filter.of(settings), field, within(band, read), threads))
+        own, lone = within(band, read), Threads(1, threads.instruction_set)
+        stages += [OnProjections(partial(samples.keep, rows=homes))] * (not settings.steps)
+        if isinstance(settings, AsIn11):
+            stages.append(OnProjections(as_in_11.retrieving(settings, detector, own, lone)))
+        else:
+            stages.append(OnProjections(Retriever(Filter.of(settings), detector, readings, own, lone)))
     if settings.is_mapped:
         mover, numbers = Mover(settings, needed[0], band), np.array(settings.used("projections"))
         moving = OnProjections(lambda first, lines: mover.moved(numbers[first:][: len(lines)], lines))
@@ -71,6 +85,7 @@ def stages_for(
             stages.append(OnProjections(lambda first, it: moving.run(first, it - steadier.stripes) + steadier.mean))
         else:
             stages.append(moving)
+    stages += [OnProjections(samples.keep)] * (not (settings.paganin or settings.steps))
     if coefficients := settings.beam_hardening:
         stages.append(OnProjections(lambda _, lines: hardened(lines, coefficients)))
     for step, given, wanted in zip(steps, needed, needed[1:], strict=False):
@@ -78,7 +93,7 @@ def stages_for(
             stages.append(OnProjections(partial(_in_blocks, threads.hosts, step, given, wanted)))
         else:
             stages.append(OnSinograms(partial(_each_row, partial(called_once, threads.hosts, step), threads)))
-    return stages
+    return stages + [OnProjections(samples.keep)] * bool(settings.steps)
 
 
 def within(rows: range, band: range) -> slice:
@@ -109,9 +124,3 @@ def _in_blocks(hosts: Hosts, step: Step, given: range, wanted: range, first: int
 
 def _each_row(step: Callable[[int, np.ndarray], np.ndarray], threads: Threads, lines: np.ndarray) -> None:
     threads.map(lambda row: np.copyto(lines[:, row], step(row, lines[:, row])), range(lines.shape[1]))
-
-
-def _retrieving(kernel: Filter, field: FlatField, own: slice, threads: Threads) -> OnProjections:
-    """The filter tells by the gains which rows are lit, so it is given counts again."""
-    retrieval = Retrieval(kernel, FlatField.of_gain(field.gain), own, Threads(1, threads.instruction_set))
-    return OnProjections(lambda _, lines: line_integrals(retrieval.filtered(transmissions(lines) / field.gain)[0]))

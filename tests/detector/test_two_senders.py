@@ -11,6 +11,7 @@ import pytest
 from slicefarm import AsyncClient, Problem
 from slicefarm.sources.source import read_frame
 from tests.detector.test_one_name import FIRST, FRAMES, PROJECTIONS, REFERENCES, SETTINGS, File, held, interrupted
+from tests.simulated import simulated
 from tests.system.farm import ACQUISITION, problem_code, scan_path
 from tests.system.scans import random_scan
 from tests.system.test_series import begin, put, random_series
@@ -141,12 +142,13 @@ def offer(farm, scan, urls, kind, index, take=0):
 
 
 @pytest.mark.parametrize("step", [1, -1])
+@simulated()
 def test_a_retake_over_plain_http_adds_nothing(farm, step):
     farm.open(scan := random_scan(angles=20))
     farm.send(scan, scan.slots[:-10])
     urls = ingest_of(farm, scan)
     assert {problem_code(offer(farm, scan, urls, *slot, take=1), 409) for slot in scan.slots[::step]} == {"conflict"}
-    assert eventually(lambda: farm.status(scan)["acquisition"]) == ACQUISITION
+    assert eventually(lambda: farm.status(scan)["acquisition"], patience_s=2) == ACQUISITION
     assert {farm.put(scan, *slot).status_code for slot in scan.slots[-10:]} == {201}
     farm.check(scan)
 

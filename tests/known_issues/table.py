@@ -14,6 +14,7 @@ OPEN_BUGS = {
     "Faulty input can go unnoticed": [
         Plain("test_centres.py::test_a_wide_laminate_gets_its_centre_in_a_beam_that_tilts"),
         Plain("test_spoilt_scans.py::test_a_file_whose_flats_lead_a_wide_sample_that_shows_no_pattern_is_refused"),
+        Plain("test_science.py::test_a_stack_with_few_grains_and_stripes_is_joined_at_its_height_or_refused"),
         Plain("test_guesses.py::test_a_range_with_both_its_ends_is_not_stretched_over_a_scan_that_stopped_early"),
         Plain("test_spoilt_scans.py::test_flats_that_show_a_faint_wide_sample_do_not_spoil_the_slice"),
         Plain("test_spoilt_scans.py::test_many_flats_among_the_first_projections_do_not_spoil_the_slice"),
@@ -26,6 +27,12 @@ OPEN_BUGS = {
     ],
     "Publications can get other numbers": [
         Plain("test_copies.py::test_publications_keep_their_numbers_if_the_ledger_is_lost_while_no_store_can_write"),
+    ],
+    "A killed bridge can lose frames": [
+        Plain("test_long_runs.py::test_a_killed_pva_bridge_keeps_and_places_the_frames_that_had_arrived"),
+    ],
+    "The report can mislead": [
+        Plain("test_science.py::test_a_faint_sample_in_a_beam_that_has_settled_is_not_said_to_have_moved"),
     ],
     "Counts of frames can trail by over 2 s": [
         Plain("test_sharing.py::test_a_list_counts_the_frames_of_a_resumed_scan_that_waits_to_be_loaded"),
@@ -58,6 +65,7 @@ OPEN_BUGS = {
     ],
     "A sick leader can cost over 3 s": [
         Plain("test_long_runs.py::test_a_plain_reader_is_served_in_time_while_the_leaders_machine_or_rack_falls_sick"),
+        Plain("test_sick_paths.py::test_a_sick_path_is_left_within_a_second_after_all_paths_have_been_held_up"),
     ],
     "Crowded cores slow a takeover": [
         Plain(

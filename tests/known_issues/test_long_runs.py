@@ -73,8 +73,9 @@ def shift_on_slow_stores():
     return figures
 
 
+@by_chance
 def test_a_killed_pva_bridge_keeps_and_places_the_frames_that_had_arrived(shared, monkeypatch, request):
-    """A fixed bug's script. It needs free cores, or frames that are still on their way count as lost."""
+    """It passes on free cores. A bridge that lags when it is killed loses what it has not yet written."""
     monkeypatch.setenv("PATH", str(request.config.rootpath / ".tools/bin"), prepend=":")
     run(shared / "bugs/detectors/killed_pva_bridge_loses_frames.py")
 

@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from slicefarm import Client
 from slicefarm.sources.dxchange import write_dxchange
 from tests.engine.steps import examples
-from tests.engine.steps.scans import SMALL, Held, error
+from tests.engine.steps.scans import SMALL, Held
 from tests.engine.steps.test_helix import Helical
 from tests.engine.steps.test_moving import LENS, SHIFTS, Blobs
 from tests.system.commands import refusal, slicefarm, succeeds
@@ -65,9 +65,11 @@ def test_the_manual_s_step_is_installed_and_runs(installed, start_farm, tmp_path
     for values in ("4,8", "5,6"):  # A finer sweep shares the folder, although the step's time is never the same.
         succeeds(*commands[0], "--out", "sweep.npy", "--sweep", "3", "--vary", f"steps.level.columns={values}")
     succeeds("export", "g01/rock", "rock.h5")
+    succeeds("reconstruct", "scan.h5", "--out", "plain.npy")
     with Client.from_file(farm.file) as client, h5py.File("rock.h5") as file:
         assert client.volume("g01/rock").tobytes() == np.load("scan.npy").tobytes()
-        assert error(client.volume("g01/plain"), np.load("scan.npy")) > 0.01
+        # The step only adds a constant to each line, which shows in a slice's last bits.
+        assert client.volume("g01/plain").tobytes() == np.load("plain.npy").tobytes() != np.load("scan.npy").tobytes()
         assert client.recipe("g01/rock").engine == json.loads(Path("scan.recipe.json").read_text())["engine"]
         assert b"level:columns=8" in file.visititems(lambda name, it: it[()] if name.endswith("/steps") else None)
     assert len(list(tmp_path.glob("rock-steps.level.columns-*/*.png"))) == 3

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from slicefarm.engine.steps.hosts import Hosts
+from slicefarm.engine.steps.turns import Calls
 from slicefarm.model.config import WorkerSettings
 from slicefarm.model.messages.work import Task
 from slicefarm.model.messages.workers import ScanNews, WorkerOrders
@@ -22,6 +23,7 @@ from tests.worker.test_conveyor import fetch_all
 SIZES, VALUES = Sizes(40, 32, 32), {"weights": [1.0] * 1900}
 FOUND = Installed(version="1", stage="slice", margin_rows=0, sizes=SIZES, values=VALUES, code="c", digest="d")
 STEPS = (Step("mask", VALUES, FOUND),)
+NONE = Calls(Counter(), Counter(), Counter())
 
 
 def jobs_with(*changes):
@@ -35,23 +37,25 @@ def jobs_with(*changes):
 
 def test_a_job_with_steps_gets_the_cores_that_earlier_jobs_leave():
     jobs, line = jobs_with({"steps": STEPS}, {}, {"steps": STEPS}), Line(2)
-    line.draw_up(jobs, [], {jobs[1]: [0, 1]}, Counter(), Counter())
+    line.draw_up(jobs, [], {jobs[1]: [0, 1]}, NONE)
     assert line.cores_left == {jobs[0].task: 2, jobs[2].task: 0} and line.held_back == {jobs[2]}
 
 
 def test_later_jobs_wait_for_an_earlier_step_unless_it_is_overdue():
     jobs, line = jobs_with({"steps": STEPS}, {}, {"steps": STEPS}), Line(2)
     jobs[0].computing, calls = 1, Counter({jobs[0].task: 2})
-    line.draw_up(jobs, [], {}, calls, Counter())
+    line.draw_up(jobs, [], {}, NONE._replace(on_time=calls))
     assert line.held_back == set(jobs[1:])
-    line.draw_up(jobs, [], {}, Counter(), calls)
+    line.draw_up(jobs, [], {}, NONE._replace(overdue=calls))
     assert not line.held_back
+    line.draw_up(jobs, [], {}, NONE)  # It is summing.
+    assert line.held_back == set(jobs[1:]) and not line.cores_left[jobs[2].task]
 
 
 def test_trials_go_ahead_of_a_scan_only_while_it_can_spare_the_time():
     def cores_of_a_trial(job, lost_s):
         for seconds in (lost_s, 0):
-            line.draw_up([job], ["trial"], {job: [0, 1]}, Counter(), Counter())
+            line.draw_up([job], ["trial"], {job: [0, 1]}, NONE)
             line.time_passed(seconds)
         return line.cores_left["trial"]
 

@@ -40,4 +40,6 @@ def connected(command: Command, timeout_s: float = 60) -> Command:
 
 
 def answer(as_json: bool, for_programs: object, for_people: str) -> None:
-    typer.echo(msgspec.json.encode(for_programs) if as_json else for_people)
+    """JSON escapes only some of a terminal's codes."""
+    escapes = {code: f"\\u{code:04x}" for code in range(0x7F, 0xA0)}
+    typer.echo(msgspec.json.encode(for_programs).decode().translate(escapes).encode() if as_json else for_people)

@@ -8,9 +8,18 @@ from typing import Any
 
 from pythonjsonlogger.json import JsonFormatter
 
+from slicefarm.cli.reports import printable
+
 _TEXT = "%(asctime)s %(levelname)s %(name)s: %(message)s"
 _SIGNATURE = "[0-9a-f]{33,}"
 """Every key, token and signed link ends in 64 such digits, which may be quoted in part. Digests and ids are shorter."""
+
+
+class _Text(logging.Formatter):
+    """A message may quote a user's text, such as a step's value."""
+
+    def format(self, record: logging.LogRecord) -> str:
+        return "\n".join(map(printable, super().format(record).split("\n")))
 
 
 class _JsonLines(JsonFormatter):
@@ -37,12 +46,13 @@ class _Discreet(logging.Formatter):
 
 
 def log_as_text() -> None:
-    logging.basicConfig(level=logging.INFO, format=_TEXT)
+    (handler := logging.StreamHandler()).setFormatter(_Text(_TEXT))
+    logging.basicConfig(level=logging.INFO, handlers=[handler])
 
 
 def log_as_node(name: str, role: str, *secrets: str) -> None:
     handler = logging.StreamHandler()
-    formatter = logging.Formatter(_TEXT) if sys.stderr.isatty() else _JsonLines(name, role)
+    formatter = _Text(_TEXT) if sys.stderr.isatty() else _JsonLines(name, role)
     handler.setFormatter(_Discreet(formatter, secrets))
     logging.basicConfig(level=logging.INFO, handlers=[handler])
     logging.captureWarnings(True)

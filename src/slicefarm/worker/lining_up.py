@@ -4,10 +4,10 @@ Each job may use the cores that the more urgent ones leave. Trials belong to no 
 whole backlog. So they go ahead of each scan until they have cost it what it can spare.
 """
 
-from collections import Counter
 from collections.abc import Collection, Hashable, Iterable, Mapping, Sequence
 from typing import Any
 
+from slicefarm.engine.steps.turns import Calls
 from slicefarm.model.scan import MAX_DEADLINE_S
 from slicefarm.worker.job import Job
 
@@ -22,7 +22,7 @@ class Line:
         """By scan: what trials have cost it since it last waited for frames."""
         self._losing: set[str] = set()
         self.cores_left: dict[Hashable, int] = {}
-        """For the tasks with steps and the trials, in their order: what the plain jobs before each leave."""
+        """For the tasks with steps and the trials, in their order: what the engine's work before each leaves."""
         self.held_back: set[Job[Any]] = set()
         """They begin no chunk, since earlier work has all the cores."""
 
@@ -36,25 +36,27 @@ class Line:
         jobs: Collection[Job[Any]],
         trials: Sequence[Hashable],
         plain: Mapping[Job[Any], Iterable[Hashable]],
-        on_time: Counter[Hashable],
-        overdue: Counter[Hashable],
+        calls: Calls,
     ) -> None:
-        """The most urgent job comes first. `plain` has the cores that each is using, and the last two count calls."""
+        """The most urgent job comes first. `plain` has the cores that each is using."""
         busy = {job.scan.id for job in jobs if job.computing or job.summed or job.can_add_more or job.is_behind}
         behind = busy | {job.scan.id for job in jobs if job.computable and (job.unfetched or job.fetching)}
         self._lost_s, self._losing = {scan_id: self._lost_s.get(scan_id, 0) for scan_id in behind}, busy
         last = max((place for place, job in enumerate(jobs, 1) if not self._can_spare(job)), default=0)
-        self.cores_left, self.held_back, seats, calls = {}, set(), set[Hashable](), 0
+        self.cores_left, self.held_back, seats, stepping = {}, set(), set[Hashable](), 0
         for each in [*list(jobs)[:last], *trials, *list(jobs)[last:]]:
             left = max(0, self._cores - len(seats))
             if not isinstance(each, Job):
-                self.cores_left[each], calls = left, calls + on_time[each]
+                self.cores_left[each], stepping = left, stepping + calls.on_time[each]
             elif each.settings.steps:
-                self.held_back |= {each} if calls >= left else set()
+                self.held_back |= {each} if stepping >= left else set()
                 self.cores_left[task := each.task] = left
-                calls += on_time[task] or bool(each.computing and not overdue[task])
+                stepping += calls.on_time[task]
+                if each.computing and not any(some[task] for some in calls):  # The engine's own part takes all cores.
+                    seats.update(range(self._cores))
+                    stepping += 1
             else:
-                self.held_back |= {each} if calls and calls >= left else set()
+                self.held_back |= {each} if stepping and stepping >= left else set()
                 seats.update(plain.get(each, ()))
 
     def _can_spare(self, job: Job[Any]) -> bool:

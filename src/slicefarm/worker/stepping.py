@@ -35,12 +35,9 @@ class Stepping:
 
     def next_chunk(self, adding: Iterable[ComputeChunk[Any]]) -> ComputeChunk[Any] | None:
         """Of a job with steps."""
-        jobs = [job for job in self._conveyor.jobs.values() if job.settings.steps]
-        if not any(job.can_add_more for job in jobs):
+        if not any(job.settings.steps and job.can_add_more for job in self._conveyor.jobs.values()):
             return None
         self.line_up(adding)
-        if sum(bool(job.computing) for job in jobs) >= self._most_processes():
-            return None
         return self._conveyor.next_compute(self._computer.speed, True, held_back=self.held_back)
 
     @property
@@ -61,9 +58,9 @@ class Stepping:
             plain[chunk.job] += chunk.seats
         for batch in (batch for batch in self._conveyor.returns if not batch.slices):
             plain[batch.job].append(batch)
-        self._line.draw_up(jobs, trials, plain, *self._hosts.turns.running())
+        self._line.draw_up(jobs, trials, plain, self._hosts.turns.calls())
         self._hosts.turns.line_up(self._line.cores_left, self._cores, self._most_processes())
-        on_time, overdue = self._hosts.turns.running()
+        on_time, overdue, _ = self._hosts.turns.calls()
         self._trying = {held: count / self._cores for held in trials if (count := on_time[held] + overdue[held])}
         self._computer.is_disturbed = bool(self._trying)
         self._lined_up.ring()

@@ -1,15 +1,16 @@
 """A step is known by its code, and its processes keep to their turns and their memory."""
 
 import logging
+import os
 import sys
-import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import psutil
 import pytest
 
-from slicefarm.engine.steps import process, trial
+from slicefarm.engine.steps import hosts as hosting
+from slicefarm.engine.steps import process
 from slicefarm.engine.steps.hosts import LEAST_PROCESS_BYTES, Hosts
 from slicefarm.engine.steps.trial import tried
 from slicefarm.engine.steps.turns import Turns
@@ -109,7 +110,7 @@ def test_a_process_that_remembers_its_first_values_serves_no_others(install, new
 
 
 def test_a_step_that_is_not_installed_starts_no_process(new_hosts, monkeypatch):
-    monkeypatch.setattr(trial, "Host", None)
+    monkeypatch.setattr(hosting, "Host", None)
     with pytest.raises(Problem, match="'level' is not installed"):
         level(new_hosts())
 
@@ -187,15 +188,34 @@ def test_calls_run_in_their_owners_order_but_do_not_wait_for_an_overdue_one():
         assert second.is_on
 
 
-def test_no_call_begins_while_paused_ones_have_all_the_memory():
-    (turns := Turns()).line_up({"first": 1, "second": 1}, 1, most_begun=1)
-    began = threading.Event()
+def test_overdue_calls_take_only_the_cores_that_an_earlier_one_leaves():
+    (turns := Turns()).line_up({"first": 2, "second": 2}, 2)
+    with turns.taking("second", 1) as one, turns.taking("second", 1) as other:
+        for turn in (one, other):
+            turns.waited(turn, 2)
+        with turns.taking("first", 1) as first:
+            assert (first.is_on, one.is_on, other.is_on) == (True, True, False)
 
-    def first():
-        with turns.taking("first", 1):
-            began.set()
 
-    with ThreadPoolExecutor(1) as pool, turns.taking("second", 1) as second:
-        pool.submit(first)
-        assert not began.wait(0.2) and second.is_on
-    assert began.is_set()
+def test_when_memory_is_short_a_later_call_waits_or_gives_way_and_is_made_again(install, new_hosts, tmp_path):
+    mark = tmp_path / "mark"
+    hangs_once = f"if data.max() < 0 and not os.path.exists({str(mark)!r}): os.mkdir({str(mark)!r}); time.sleep(999)"
+    install(f"import os, time\ndef level(data):\n {hangs_once}\n return data")
+    step = level(hosts := new_hosts())
+    hosts.turns.line_up({"first": 4, "second": 4, "third": 4}, 4, most_begun=1)
+    with ThreadPoolExecutor(1) as pool:
+        second = pool.submit(hosts.of("second").call, step, DATA)
+        eventually(mark.exists)
+        with hosts.of("third").turn(1) as third:
+            assert not third.is_on
+        assert hosts.of("first").call(step, DATA).max() == second.result().max() == -1
+
+
+def test_a_file_that_keeps_its_size_and_its_time_is_not_taken_for_its_bytecode(
+    install, new_hosts, tmp_path, monkeypatch
+):
+    monkeypatch.delenv("PYTHONDONTWRITEBYTECODE")
+    for factor in (2, 3):
+        install(f"def level(data): return data * {factor}")
+        os.utime(tmp_path / "air/__init__.py", (1, 1))
+        assert (hosts := new_hosts()).call(level(hosts), DATA).max() == -factor

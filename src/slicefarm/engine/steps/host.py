@@ -15,8 +15,10 @@ import signal
 import sys
 import traceback
 from collections.abc import Callable, Iterable, Iterator
+from importlib.machinery import SourceFileLoader
 from multiprocessing.connection import Connection
 from pathlib import Path
+from types import CodeType
 from typing import Any
 
 import numpy as np
@@ -41,6 +43,7 @@ class _Code:
         self._digests = self._read([self._own, *_imported_by(_files_of(self._own, is_own=True))])
         self._modules = 0
         sys.meta_path.insert(0, self)
+        _without_bytecode(self._own)
 
     def find_spec(self, name: str, *_: object, **__: object) -> None:
         """Python asks this about each new module. It notes those that the step's code imports, and finds none."""
@@ -71,6 +74,18 @@ class _Code:
         }
 
 
+def _without_bytecode(package: str) -> None:
+    """Python takes a file of the same size and time for the one that it has compiled."""
+    cached = SourceFileLoader.get_code
+
+    def get_code(loader: SourceFileLoader, name: str) -> CodeType | None:
+        if name.partition(".")[0] != package:
+            return cached(loader, name)
+        return loader.source_to_code(loader.get_data(loader.path), loader.path)
+
+    SourceFileLoader.get_code = get_code  # type: ignore[method-assign,assignment]
+
+
 def _files_of(package: str, is_own: bool) -> list[Path]:
     try:
         spec = importlib.util.find_spec(package)
@@ -83,7 +98,7 @@ def _files_of(package: str, is_own: bool) -> list[Path]:
         for folder, folders, names in os.walk(top):
             folders[:] = sorted(name for name in folders if name != "__pycache__" and name[0] != ".")
             files += [Path(folder, name) for name in sorted(names) if name[0] != "." and (is_own or name[-3:] == ".py")]
-    return [file for file in files if os.access(file, os.F_OK)]  # A link may lead nowhere.
+    return [file for file in files if os.access(file, os.R_OK)]
 
 
 def _imported_by(files: list[Path]) -> Iterator[str]:

@@ -48,24 +48,30 @@ class Hosts:
     def call(self, step: Step, stack: np.ndarray) -> np.ndarray:
         """Only ever with the code that was tried. Once that is replaced, the processes that still have it serve."""
         patience_s = PATIENCE_S + _PATIENCE_FACTOR * step.found.seconds
-        with self.turn(DUE_S + _DUE_FACTOR * step.found.seconds) as turn:
-            while True:
-                kept = self._kept_for(step, turn)
-                try:
-                    with self.using(host := kept or Host(step.name), turn):
+        while True:
+            try:
+                with self.turn(DUE_S + _DUE_FACTOR * step.found.seconds) as turn:
+                    self.turns.wait_for(turn)
+                    kept = self._kept_for(step, turn)
+                    with self.using(host := kept or self.started(step, turn), turn):
                         if _is_as_tried(host, step, patience_s):
                             return host.call(step, stack, patience_s)
-                except Problem as problem:
-                    if problem.code != REPLACED or not self._keep_the_last(step):
-                        raise
+            except Problem as problem:
+                if turn.gives_way or (problem.code == REPLACED and self._keep_the_last(step)):
                     continue
-                if not kept:
-                    how = "gives other bytes on the sample than when it was tried"
-                    why = "so it has been replaced or is not deterministic"
-                    raise Problem(409, "conflict", f"Step {step.name!r} {how}, {why}.")
+                raise
+            if not kept:
+                how = "gives other bytes on the sample than when it was tried"
+                raise Problem(
+                    409, "conflict", f"Step {step.name!r} {how}, so it has been replaced or is not deterministic."
+                )
 
     def turn(self, due_s: float) -> contextlib.AbstractContextManager[Turn]:
         return self.turns.taking(self._owner, due_s)
+
+    def started(self, step: Step, turn: Turn) -> Host:
+        self.turns.wait_for(turn)
+        return Host(step.name)
 
     @contextlib.contextmanager
     def using(self, host: Host, turn: Turn) -> Iterator[Host]:

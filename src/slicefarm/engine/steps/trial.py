@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from slicefarm.engine.steps import hosts as hosting
 from slicefarm.engine.steps.host import GROUP, lack_of
-from slicefarm.engine.steps.process import Host
 from slicefarm.engine.steps.sample import digest_of, most_sample_bytes, sample_for, shape_for, trial_key
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.scan import ScanSettings
@@ -79,7 +78,7 @@ def _agreed(one: Installed, other: Installed) -> Installed:
 def _run(step: Step, sizes: Sizes, hosts: hosting.Hosts, only_loading: bool) -> Installed:
     found, digests = None, set[str]()
     try:
-        with hosts.turn(hosting.DUE_S) as turn, hosts.using(Host(step.name), turn) as host:
+        with hosts.turn(hosting.DUE_S) as turn, hosts.using(hosts.started(step, turn), turn) as host:
             found = Installed(**host.load(step)._asdict(), sizes=sizes, values=step.values)
             if only_loading:
                 return found

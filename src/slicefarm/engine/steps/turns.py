@@ -1,6 +1,7 @@
 """Whose steps may use the cores. A call waits for its turn, and its process is paused while earlier work needs them.
 
 A call that takes far longer than it should may hang, and so keeps no later one waiting.
+When memory allows no more processes, the last call in the line gives way to an earlier one, and is made again.
 """
 
 import contextlib
@@ -10,7 +11,7 @@ import time
 from collections import Counter
 from collections.abc import Hashable, Iterator, Mapping
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from slicefarm.model.errors import unavailable
 
@@ -29,6 +30,7 @@ class Turn:
     """It is overdue once it has run for so long without an answer."""
     process: Process | None = None
     has_begun: bool = False
+    gives_way: bool = False
     is_overdue: bool = False
     is_on: bool = False
     _ran_s: float = 0
@@ -47,6 +49,19 @@ class Turn:
             if self.process:
                 self.process.run(is_on)
 
+    def end(self) -> None:
+        self.woken.set()
+        if self.process:
+            self.process.kill()
+
+
+class Calls(NamedTuple):
+    """By owner."""
+
+    on_time: Counter[Hashable]
+    overdue: Counter[Hashable]
+    waiting: Counter[Hashable]
+
 
 class Turns:
     """Any thread may use it. Until there is a line, every call runs at once."""
@@ -62,30 +77,36 @@ class Turns:
             self._line, self._cores, self._most_begun = line, cores, most_begun
             self._decide()
 
-    def running(self) -> tuple[Counter[Hashable], Counter[Hashable]]:
-        """By owner: the calls that are on time, and the overdue ones."""
+    def calls(self) -> Calls:
+        calls = Calls(Counter(), Counter(), Counter())
         with self._lock:
-            on = [turn for turn in self._turns if turn.is_on]
-            return Counter(it.owner for it in on if not it.is_overdue), Counter(it.owner for it in on if it.is_overdue)
+            for turn in self._turns:
+                (calls.waiting if not turn.is_on else calls.overdue if turn.is_overdue else calls.on_time)[
+                    turn.owner
+                ] += 1
+        return calls
 
     @contextlib.contextmanager
     def taking(self, owner: Hashable, due_s: float) -> Iterator[Turn]:
+        """It gets in line, and may have to be waited for."""
         with self._lock:
             self._turns.append(turn := Turn(owner, due_s))
             self._decide()
         try:
-            turn.woken.wait()
-            self.attach(turn, None)
             yield turn
         finally:
             with self._lock:
                 self._turns.remove(turn)
                 self._decide()
 
+    def wait_for(self, turn: Turn) -> None:
+        turn.woken.wait()
+        self.attach(turn, None)
+
     def attach(self, turn: Turn, process: Process | None) -> None:
-        """Raises if its owner has left the line."""
+        """Raises if it gives way, or its owner has left the line."""
         with self._lock:
-            if self._line is not None and turn.owner not in self._line:
+            if turn.gives_way or (self._line is not None and turn.owner not in self._line):
                 raise unavailable("This step's result is no longer wanted.")
             if process:
                 turn.process = process
@@ -108,15 +129,20 @@ class Turns:
                 turn.switch(True)
             return
         for turn in (turn for turn in self._turns if turn.owner not in line):
-            turn.woken.set()
-            if turn.process:
-                turn.process.kill()
+            turn.end()
         places = {owner: place for place, owner in enumerate(line)}
-        on_time, overdue, begun = 0, 0, sum(turn.has_begun for turn in self._turns)
-        for turn in sorted((it for it in self._turns if it.owner in line), key=lambda it: places[it.owner]):
-            left = line[turn.owner]
-            has_a_core = on_time + overdue * (left < self._cores) < left
-            is_on = has_a_core and (turn.has_begun or begun < self._most_begun)
-            begun += is_on and not turn.has_begun
+        turns = sorted(
+            (it for it in self._turns if it.owner in line and not it.gives_way), key=lambda it: places[it.owner]
+        )
+        on_time, overdue, begun = 0, 0, [turn for turn in turns if turn.has_begun]
+        room = self._most_begun - len(begun)
+        for turn in (turn for turn in turns if not turn.gives_way):
+            is_behind_work = (left := line[turn.owner]) < self._cores or (turn.is_overdue and on_time > 0)
+            is_on = on_time + overdue * is_behind_work < left
+            if is_on and not turn.has_begun:
+                if room <= 0 and begun and places[begun[-1].owner] > places[turn.owner]:
+                    (last := begun.pop()).gives_way, room = True, 1
+                    last.end()
+                is_on, room = room > 0, room - 1
             on_time, overdue = on_time + (is_on and not turn.is_overdue), overdue + (is_on and turn.is_overdue)
             turn.switch(is_on)

@@ -135,6 +135,7 @@ describe it as it is.
 - [frames-of-zeros](frames-of-zeros.md): Why the cluster skips frames of zeros, as files do.
 - [zingers-and-flats](zingers-and-flats.md): Taking out zingers, and following a beam that changes.
 - [steps](steps.md): One seam for corrections, ours and a beamline's own.
+- [steps-take-turns](steps-take-turns.md): Pausing the processes of steps and their trials, and bounding their memory.
 - [geometry](geometry.md): One map for a tilt, shifts and a lens.
 - [helix](helix.md): Helical scans, as storeys that are each an ordinary scan.
 - [rings](rings.md): Removing rings while the scan runs.

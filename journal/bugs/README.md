@@ -66,6 +66,8 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [small-scans-look-slow](admission/small-scans-look-slow.md): Small scans made workers and stores look slow
 - [spilled-scan-thrashes](admission/spilled-scan-thrashes.md): A scan on disk thrashed in the exact pass
 - [stalled-scan-loses-its-room](admission/stalled-scan-loses-its-room.md): A stalled scan lost its room on the stores, and stranded a later scan
+- [step-values-stop-the-cluster](admission/step-values-stop-the-cluster.md): A step's values stopped the workers or the leader
+- [steps-outside-the-queue](admission/steps-outside-the-queue.md): Steps and their trials ran outside the queue and the memory budget
 - [stores-named-limit-without-workers](admission/stores-named-limit-without-workers.md): The stores were named as the limit while a scan had no worker
 - [stragglers-never-backed-up](admission/stragglers-never-backed-up.md): Some stragglers were never backed up
 - [strangers-stall-a-node](admission/strangers-stall-a-node.md): Callers with no token stalled a node, or used up its files
@@ -84,6 +86,9 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 
 ## Detector bridges and their spools
 
+- [bluesky-drops-runs](bridges/bluesky-drops-runs.md): The Bluesky callback dropped runs, and ended plans
+- [bluesky-pairs-wrongly](bridges/bluesky-pairs-wrongly.md): The Bluesky callback mixed cameras, and gave frames the wrong angles
+- [bluesky-reads-other-pixels](bridges/bluesky-reads-other-pixels.md): The Bluesky callback saved other pixels than the file's
 - [braking-taken-for-an-ignored-trigger](bridges/braking-taken-for-an-ignored-trigger.md): Sound fly scans were said to have ignored a trigger
 - [bridge-keeps-to-replaced-stores](bridges/bridge-keeps-to-replaced-stores.md): A bridge never learnt of stores that were replaced in mid-scan
 - [damaged-state-strands-spool](bridges/damaged-state-strands-spool.md): One flipped bit stranded a whole spool
@@ -122,6 +127,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [pva-ignored-trigger](bridges/pva-ignored-trigger.md): One ignored trigger shifted every later angle
 - [pva-leading-darks-after-live-view](bridges/pva-leading-darks-after-live-view.md): Leading darks were set aside if they closely followed live view
 - [pva-name-server-reconnects-late](bridges/pva-name-server-reconnects-late.md): With a name server, the pvAccess bridge came back 10 s late
+- [pva-next-scans-helix](bridges/pva-next-scans-helix.md): A running scan got the next scan's helix
 - [pva-next-start-stalls-sound-scan](bridges/pva-next-start-stalls-sound-scan.md): A sound scan with a late frame stalled if the next began at once
 - [pva-one-closing-flat-stalls](bridges/pva-one-closing-flat-stalls.md): A scan with a single closing flat stalled
 - [pva-restart-strands-its-darks](bridges/pva-restart-strands-its-darks.md): A clean restart just after a scan's flats left the scan in the spool
@@ -138,6 +144,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [spool-loses-frames-to-its-disk](bridges/spool-loses-frames-to-its-disk.md): A bridge let frames go when its disk failed for a moment
 - [spool-small-faults](bridges/spool-small-faults.md): Three faults round the spool
 - [tomoscan-reconnects](bridges/tomoscan-reconnects.md): A reconnection to tomoscan stalled a sound scan
+- [waiting-scans-stranded-by-options](bridges/waiting-scans-stranded-by-options.md): Options kept a sound scan in the spool
 
 ## Tests, the checker and benchmarks
 
@@ -292,6 +299,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [running-report-freezes](engine/running-report-freezes.md): A running scan's report froze
 - [short-lines-of-a-sweep](engine/short-lines-of-a-sweep.md): A sweep of very short lines was forecast far too short
 - [shuffled-angles-behind-a-starved-sample](engine/shuffled-angles-behind-a-starved-sample.md): Shuffled angles passed behind a wide sample that lets a few counts through
+- [signals-and-output-of-steps](engine/signals-and-output-of-steps.md): A stop failed a scan, a pool hung, and a step's output broke the log
 - [sound-flats-refused-as-mixed-up](engine/sound-flats-refused-as-mixed-up.md): Sound flats were refused as showing the sample, and the advice made slices worse
 - [swaying-stripes-taken-for-disorder](engine/swaying-stripes-taken-for-disorder.md): A dense rod with interlaced angles was refused if the beam's stripes swayed
 - [sweep-drops-closing-flats](engine/sweep-drops-closing-flats.md): A sweep was made without its closing flats
@@ -300,6 +308,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [sweep-of-centres-shares-its-stripes](engine/sweep-of-centres-shares-its-stripes.md): A sweep of centres removed the stripes of its middle one from all
 - [test-exposure-makes-flats-dark](engine/test-exposure-makes-flats-dark.md): One long test exposure replaced a Dectris scan's flats, with no warning
 - [tilt-sweep-across-the-upgrade](engine/tilt-sweep-across-the-upgrade.md): A tilt sweep that 0.7.0 queued differs from one made anew: no bug
+- [two-versions-of-a-step](engine/two-versions-of-a-step.md): One volume had slices of two versions of a step
 - [unfitting-darks-taken-as-zero](engine/unfitting-darks-taken-as-zero.md): A scan that no darks fitted got a dark level of zero
 - [unwritten-darks-outvote-real-ones](engine/unwritten-darks-outvote-real-ones.md): Darks that were never written replaced the real ones
 - [wide-porous-samples-tilt](engine/wide-porous-samples-tilt.md): The tilt of a wide porous sample was no finding
@@ -342,6 +351,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [picked-height-is-called-helical](files/picked-height-is-called-helical.md): One height of several was refused as helical
 - [projections-taken-as-flats](files/projections-taken-as-flats.md): Another scan's projections were taken as flats
 - [readers-lock-the-writer-out](files/readers-lock-the-writer-out.md): A reader locked the detector out of its own file
+- [recorded-motion](files/recorded-motion.md): What files say of motion was dropped, doubled or misread
 - [records-of-files-ignored](files/records-of-files-ignored.md): A file's ids, exposures, mask, offset and orientation were ignored
 - [resume-depended-on-a-neighbour](files/resume-depended-on-a-neighbour.md): A stopped `submit` could not be resumed once another scan left or joined its folder
 - [retake-keeps-old-frames](files/retake-keeps-old-frames.md): A retake in place kept some of the old frames
@@ -349,6 +359,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [rounded-angles-through-zero-refused](files/rounded-angles-through-zero-refused.md): A true angle of 0 was refused, and an unwritten one was used
 - [running-scan-taken-for-finished](files/running-scan-taken-for-finished.md): A running scan was taken for a finished one
 - [scans-number-taken-for-an-hour](files/scans-number-taken-for-an-hour.md): A scan's number passed for an hour, and another scan's flats were averaged in
+- [second-projection-lacking](files/second-projection-lacking.md): A scan from 0 that lacked its second projection was refused
 - [selected-part-gets-other-angles](files/selected-part-gets-other-angles.md): `--select` cut a plan that was not for the whole stack
 - [selected-time-step-gets-first-angles](files/selected-time-step-gets-first-angles.md): A selected time step got the first one's angles
 - [slow-followed-scan-stalls](files/slow-followed-scan-stalls.md): A slow followed scan stalled while it awaited `theta`
@@ -673,5 +684,6 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [unreadable-manifest-has-no-warning](upkeep/unreadable-manifest-has-no-warning.md): An archived manifest that the stores may not read had no warning
 - [unreadable-manifest-taken-for-damaged](upkeep/unreadable-manifest-taken-for-damaged.md): A manifest that the archive did not give was taken for damaged
 - [up-after-new-secret-cannot-archive](upkeep/up-after-new-secret-cannot-archive.md): After a change of secret, `up` made an archive that the cluster refused
+- [upgraded-step-stops-recomputing](upkeep/upgraded-step-stops-recomputing.md): An upgraded step kept all lost slices from being recomputed
 - [versioned-bucket-stops-archiving](upkeep/versioned-bucket-stops-archiving.md): A bucket with versions stopped archiving
 - [write-meets-erase](upkeep/write-meets-erase.md): Deleting a running scan made its stores look faulty for a minute

@@ -13,6 +13,7 @@ from slicefarm.engine.sectors.wobble import group_size
 from slicefarm.engine.steps.closing_flats import SAMPLED
 from slicefarm.engine.steps.detector import ROWS_AT_ONCE
 from slicefarm.engine.verdicts import READING
+from slicefarm.model.helix import NAME as HELICAL
 from slicefarm.model.recipe import Origin
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import (
@@ -40,6 +41,8 @@ _OPEN_BYTES_A_COLUMN = 1400
 """For the tiles along the two edges of a sector."""
 _ANGLE_BYTES, _MANY_ANGLES = 140, 10_000
 """For a scan's settings and tables. With fewer angles, those fit in what a worker has to spare."""
+_STOREY_BYTES, _STOREY_ANGLE_BYTES, _PLACE_BYTES = 50_000, 300, 24
+"""For a storey's objects, for its settings and tables by the angle, and for where each of its lines is by the angle."""
 _IN_USE = 0.01
 """Of sums in files."""
 
@@ -63,6 +66,7 @@ class Footprint(NamedTuple):
         and those near the ends of a measured turn.
         """
         columns, references = settings.columns // settings.bin, settings.darks + settings.flats
+        sweep, angles = origin and origin.asked.sweep, _most_angles(settings, origin)
         exposure_bytes = 4 * columns if settings.bin > 1 or settings.tilt_deg else settings.row_bytes
         is_corrected = bool(settings.corrections)
         parts = PARTS * SPLITS * settings.remove_rings
@@ -70,9 +74,10 @@ class Footprint(NamedTuple):
         held_bytes += 2 * PAIRS * exposure_bytes * (in_sectors(settings) and is_corrected_late(settings))
         if settings.paganin and late_flats(settings):
             held_bytes += settings.angles // group_size(settings) * max(exposure_bytes, 2 * columns)
-        whole_lines = settings.angles * (settings.holds_sinograms or settings.steadies_stripes / 2)
+        whole_lines = angles * (settings.holds_sinograms or settings.steadies_stripes / 2)
         whole_lines += SAMPLED * bool(late_flats(settings))
-        held_bytes += int(4 * columns * whole_lines + settings.angles * READING.itemsize) * is_corrected
+        correcting_bytes = int(4 * columns * whole_lines + angles * READING.itemsize) * is_corrected
+        held_bytes += correcting_bytes
         judging_bytes = references * (exposure_bytes + _JUDGING_BYTES * min(columns, MOST_PARTS * PART_COLUMNS))
         scratch_bytes = max(judging_bytes, _STRIPES_BYTES * columns * bool(parts))
         held_angles = 2 * min(OPENING, settings.angles) + bool(settings.measured_angles) * settings.angles // 8
@@ -84,21 +89,35 @@ class Footprint(NamedTuple):
         one_sum_bytes += settings.slice_bytes * bool(at_stage(settings.own_steps, "slice"))
         margins = min(2 * settings.margin_rows, (origin or settings).rows // settings.bin - 1)
         tables_bytes = _ANGLE_BYTES * settings.angles * (settings.angles > _MANY_ANGLES)
-        if settings.helix:  # Its lines pass over all the detector's rows, whose flats are held packed too.
+        storeys_bytes = 0
+        if helix := settings.helix:  # Its lines pass over all the detector's rows, whose flats are held packed too.
             pixel_bytes = references * (exposure_bytes + settings.bin * settings.row_bytes) + _PIXEL_BYTES * columns
-            passed_bytes = settings.helix.rows * pixel_bytes + min(ROWS_AT_ONCE, settings.helix.rows) * judging_bytes
-            is_for_each = origin and origin.asked.sweep and origin.asked.sweep.has_separate_sums(settings)
-            tables_bytes, one_sum_bytes = tables_bytes + passed_bytes, one_sum_bytes + passed_bytes * bool(is_for_each)
-        if not (sweep := origin and origin.asked.sweep):
+            passed_bytes = helix.rows * pixel_bytes + min(ROWS_AT_ONCE, helix.rows) * judging_bytes
+            margins = 2 * settings.margin_rows  # They may be beyond the detector.
+            own_line_bytes = angles * _PLACE_BYTES + (_FIELD_BYTES + 8 * parts) * columns
+            storey_bytes = _STOREY_BYTES + angles * _STOREY_ANGLE_BYTES + margins * (own_line_bytes + correcting_bytes)
+            is_for_each = sweep and sweep.has_separate_sums(settings)
+            tables_bytes += passed_bytes + 2 * storey_bytes
+            storeys_bytes = passed_bytes + storey_bytes if is_for_each else int(storey_bytes / helix.storey_rows)
+            storeys_bytes += own_line_bytes
+        if not sweep:
             resident_bytes = max(line_bytes if margins else held_bytes, opening_bytes) + int(_IN_USE * one_sum_bytes)
-            return cls(
-                tables_bytes + margins * line_bytes, one_sum_bytes + max(line_bytes, opening_bytes), resident_bytes
-            )
+            row_bytes = one_sum_bytes + max(line_bytes, opening_bytes)
+            return cls(tables_bytes + margins * line_bytes, storeys_bytes + row_bytes, storeys_bytes + resident_bytes)
         lines = 1 + margins
         if sweep.has_separate_sums(settings):  # And so margins. They take turns with the scratch space.
-            return cls(tables_bytes + lines * scratch_bytes, one_sum_bytes + opening_bytes + lines * held_bytes)
+            row_bytes = storeys_bytes + one_sum_bytes + opening_bytes + lines * held_bytes
+            return cls(tables_bytes + lines * scratch_bytes, row_bytes)
         factors_bytes = lines * columns * _FACTORS_BYTES * (parts if settings.ring_strength else bool(parts))
         return cls(tables_bytes + lines * line_bytes + opening_bytes, one_sum_bytes + factors_bytes)
+
+
+def _most_angles(settings: ScanSettings, origin: Origin | None) -> int:
+    """In any one sum. The slowest rise of a sweep keeps a height in view the longest."""
+    if not (helix := settings.helix):
+        return settings.angles
+    rises = sweep.values if origin and (sweep := origin.asked.sweep) and sweep.setting == HELICAL else ()
+    return (helix.with_rise(min(rises, key=abs) / settings.bin) if rises else helix).longest_window
 
 
 def _more_for_sectors(settings: ScanSettings) -> int:

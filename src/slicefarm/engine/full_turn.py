@@ -27,13 +27,8 @@ def check_geometry(settings: ScanSettings) -> None:
         raise invalid("Only a re-run has helical_slices. Leave it out.")
     if helix := settings.helix:
         helix.require_volume(settings.bin)
-        for some in helix.windows:
-            blanks = [number for number in settings.blank_projections or () if number in some]
-            if len({settings.angles_deg[number] for number in (*settings.used_within(some), *blanks)}) < 2:
-                raise invalid(
-                    f"With this helical_rows_per_turn, some slices are seen only by projections {some[0]:,} to "
-                    f"{some[-1]:,}. skip_projections and pick_projections must leave two angles of those."
-                )
+        settings.geometry.require_within_reach(settings.bin)
+        helix.require_two_angles(settings.usable)
     if settings.center is not None:
         check_axis(settings, settings.center)
 

@@ -15,6 +15,7 @@ from slicefarm.engine.sectors.sector_sum import Closed, SectorSum
 from slicefarm.engine.steps.corrector import Corrector, behind_the_seam, calibration_for, runs_of_rows
 from slicefarm.engine.steps.detector import Calibration
 from slicefarm.engine.steps.stages import within
+from slicefarm.engine.storeys import within_scan
 from slicefarm.engine.summing import equal_runs
 from slicefarm.engine.sums_memory import KeptSector
 from slicefarm.engine.threads import Threads
@@ -30,31 +31,29 @@ _KEPT_RUNS = 16
 
 
 def find_centers(settings: ScanSettings, read_band: ReadBand, sweep: Sweep | None) -> CenterSearch:
-    """Each tilt of a sweep gets the centre that a whole reconstruction with it would.
+    """Each tilt or rise of a sweep gets the centre that a whole reconstruction with it would.
 
-    Wrong tilts raise doubts, or have no centre at all. The sweep's own centre is the one with the widest slices.
+    Wrong values raise doubts, or have no centre at all. The sweep's own centre is the one with the widest slices.
     """
     if not (sweep and sweep.moves_center):
         return find_center(settings, read_band)
     found, refusals = dict[float, CenterSearch](), dict[float, Problem]()
     read_band = _reading_runs_once(read_band)
-    for tilt in dict.fromkeys(sweep.values):
+    for value in dict.fromkeys(sweep.values):
         try:
-            search = find_center(tilted := replace(settings, tilt_deg=tilt), read_band)
-            replace(tilted, center=search.center)  # Checks it.
-            found[tilt] = search
+            search = find_center(one := sweep.at(settings, value), read_band)
+            replace(one, center=search.center)  # Checks it.
+            found[value] = search
         except Problem as problem:
-            refusals[tilt] = problem
+            refusals[value] = problem
     if not found:
         raise next(iter(refusals.values()))
-    centers = tuple(found[min(found, key=lambda other: abs(other - tilt))].center for tilt in sweep.values)
+    centers = tuple(found[min(found, key=lambda other: abs(other - value))].center for value in sweep.values)
     widest = max(found.values(), key=lambda search: settings.view_columns_about(search.center))
     doubt = widest.doubt if all(search.doubt for search in found.values()) else None
     if refusals and not doubt:
-        tilts = ", ".join(f"{tilt:g}" for tilt in refusals)
-        doubt = (
-            f"No centre was found with the tilts {tilts}, so they have that of the nearest other. {CHECK_THE_CENTER}"
-        )
+        which = ("rises " if settings.helix else "tilts ") + ", ".join(f"{value:g}" for value in refusals)
+        doubt = f"No centre was found with the {which}, so they have that of the nearest other. {CHECK_THE_CENTER}"
     return replace(widest, doubt=doubt, by_value=centers)
 
 
@@ -97,7 +96,9 @@ class Sums:
         """The rows that `add` takes. A sweep's are those that its widest value needs, whichever values are here."""
         self._places: dict[int, tuple[RunningSum | SectorSum, int]] = {}
         self._correctors: dict[RunningSum | SectorSum, Corrector] = {}
-        self._catching_up = threading.Lock()
+        self._windows: dict[RunningSum | SectorSum, range] = {}
+        """A storey's sum is given only these projections."""
+        self._projections, self._catching_up = 0, threading.Lock()
 
         self._helices: list[tuple[Calibration, Callable[[range], None]]] = []
         """Until the first projection. Each can begin again with only some rows lit."""
@@ -114,6 +115,7 @@ class Sums:
                 for run, storey in runs_of_rows(one, rows, threads.count, lit):
                     parts.append(part := kind(behind_the_seam(storey), len(run), threads, run.start, centers))
                     self._correctors[part] = Corrector(storey, run, threads, part, one.center, calibration)
+                    self._windows |= {part: within_scan(storey)[0]} if one.helix else {}
                 place(parts)
 
             if one.corrections:
@@ -135,9 +137,9 @@ class Sums:
             else:  # Each value needs a sum of its own, with the margins that suit it.
                 for number in some:
                     one = sweep.at(settings, sweep.numbers[number])
-                    if found or sweep.centers:  # The slices of a sweep have one width.
-                        one = replace(one, center=(found or sweep.centers)[number]).as_wide_as(settings)
-                    begin(range(number, number + 1), one, own)
+                    if found or sweep.centers:
+                        one = replace(one, center=(found or sweep.centers)[number])
+                    begin(range(number, number + 1), one.as_wide_as(settings), own)  # A sweep's slices have one width.
         self._references: list[tuple[FrameKind, np.ndarray]] | None = None
         """Kept until the first projection shows which rows plainly need the exact pass."""
         can_begin = settings.center is not None and (has_linear_flats(settings) or not late_flats(settings))
@@ -169,6 +171,7 @@ class Sums:
             self._references = None
         for part in self._parts:
             self._feed(part, kind, frames)
+        self._projections += len(frames) * (kind == "projections")
         if self._references is not None:
             self._references.append((kind, frames.copy()))
 
@@ -180,11 +183,15 @@ class Sums:
                 begin_again(calibration.lit)
         self._parts = list(dict.fromkeys(part for part, _ in self._places.values()))
         self._correctors = {part: self._correctors[part] for part in self._parts}
+        self._windows = {part: self._windows[part] for part in self._parts}
 
     def _feed(self, part: RunningSum | SectorSum, kind: FrameKind, frames: np.ndarray) -> None:
         if isinstance(part, SectorSum) and part.has_strayed:
             return
-        if corrector := self._correctors.get(part):
+        if kind == "projections" and (window := self._windows.get(part)):
+            if len(own := frames[max(0, window.start - self._projections) : max(0, window.stop - self._projections)]):
+                self._correctors[part].add(kind, own, self.bands.within(window))
+        elif corrector := self._correctors.get(part):
             corrector.add(kind, frames, self.bands)
         else:
             part.add(kind, frames[:, within(part.band, self.bands.rows)])
@@ -211,7 +218,13 @@ class Sums:
     @property
     def shown(self) -> int:
         """So many projections are in every preview."""
-        return min(part.shown if isinstance(part, SectorSum) else part.projections for part in self._parts)
+        return min(self._of_all(it, it.shown if isinstance(it, SectorSum) else it.projections) for it in self._parts)
+
+    def _of_all(self, part: RunningSum | SectorSum, shown: int) -> int:
+        """Among the scan's projections. A storey lacks none from outside its window."""
+        if not (window := self._windows.get(part)):
+            return shown
+        return self._projections if shown == len(window) else min(self._projections, window.start + shown)
 
     def take_center(self, center: float) -> None:
         """For sums in sectors that were begun without one."""
@@ -249,7 +262,8 @@ class Sums:
     def preview(self, index: int, center: float | None = None) -> tuple[np.ndarray, int]:
         """Sums that were begun without a centre show it about this one."""
         part, row = self._places[index]
-        return part.preview(row, center) if isinstance(part, SectorSum) else part.preview(row)
+        image, shown = part.preview(row, center) if isinstance(part, SectorSum) else part.preview(row)
+        return image, self._of_all(part, shown)
 
     def estimate(self, index: int) -> Rounded:
         part, row = self._places[index]
@@ -258,4 +272,7 @@ class Sums:
 
     def flaws(self, index: int) -> Flaws:
         part, row = self._places[index]
-        return self._correctors[part].flaws(row) if part in self._correctors else part.flaws(row)
+        flaws = self._correctors[part].flaws(row) if part in self._correctors else part.flaws(row)
+        if not (window := self._windows.get(part)):
+            return flaws
+        return replace(flaws, left_out=tuple(some.after(window.start) for some in flaws.left_out))

@@ -27,7 +27,6 @@ from slicefarm.engine.steps.trial import with_tried_steps
 from slicefarm.local.limits import raise_open_file_limit
 from slicefarm.model.errors import invalid
 from slicefarm.model.flaws import total_flaws
-from slicefarm.model.helix import NAME as HELICAL
 from slicefarm.model.recipe import (
     SOFTWARE,
     CenterSearch,
@@ -138,7 +137,7 @@ class Computation:
         """Searches for the centre, unless it is known. `opened` is a source of all the rows, if there is one."""
         if (settings := self.scan.settings).center is not None:
             return settings, None
-        if sweep and (sweep.moves_center or (sweep.setting == HELICAL and not settings.helix)):
+        if sweep and sweep.moves_center:
             settings = sweep.applied_to(settings)
         first = self.scan.volume(0)
         with contextlib.nullcontext(opened) if opened else self.by_bands(first, range(settings.rows)) as source:

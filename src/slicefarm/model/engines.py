@@ -7,12 +7,17 @@ import functools
 
 from msgspec.structs import asdict, replace
 
+from slicefarm.model.geometry import Geometry
 from slicefarm.model.phase import decay_pixels, phase_margin_in_10
 from slicefarm.model.scan import ScanSettings
 
 
 class AsIn11(ScanSettings, frozen=True):
     """Settings that go without whatever has changed a slice's bytes since release 0.11.0."""
+
+    @functools.cached_property
+    def geometry(self) -> Geometry:
+        return Geometry.of(self, self.rows, self.columns, self.angles_deg, drifts=False)
 
 
 class AsIn10(AsIn11, frozen=True):

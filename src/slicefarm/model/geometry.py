@@ -11,13 +11,16 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from slicefarm.model.helix import Helix, helix_for
+from slicefarm.model.errors import invalid
+from slicefarm.model.helix import NAME, Helix, helix_for
 from slicefarm.model.lens import Lens
 from slicefarm.model.processing import Processing
+from slicefarm.model.shifts import Shifts
 from slicefarm.model.steps import most_margin
 
 _PLACES = 32
 """Along a line, at which its bow is looked for."""
+_LEAST_REACH = 64
 _TAPS = 2
 """A cubic takes so many rows on each side."""
 
@@ -38,14 +41,18 @@ class Geometry(NamedTuple):
     """Steps need lines up to so far from one that is in view."""
 
     @classmethod
-    def of(cls, recipe: Processing, rows: int, columns: int, angles_deg: Sequence[float]) -> "Geometry":
-        """For a detector of that size, before binning."""
-        size, shifts = recipe.bin, zip(*(recipe.shifts_px or [(0, 0)]), strict=True)
-        sideways, along = ((min(some) / size, max(some) / size) for some in shifts)
+    def of(
+        cls, recipe: Processing, rows: int, columns: int, angles_deg: Sequence[float], drifts: bool = True
+    ) -> "Geometry":
+        """For a detector of that size, before binning. With `drifts`, shifts count in what a helix has in view."""
+        size, shifts = recipe.bin, Shifts.of(recipe.shifts_px or [(0, 0)])
+        sideways, along = ((least / size, most / size) for least, most in shifts.spans)
         climb = columns / size / 2 * math.tan(math.radians(abs(recipe.tilt_deg)))
         lens = recipe.lens and recipe.lens.binned(size)
         rise = recipe.helical_rows_per_turn
-        helix = helix_for(rise / size, angles_deg, rows // size) if rise else None
+        helix = (
+            helix_for(rise / size, angles_deg, rows // size, shifts.drift(size) if drifts else b"") if rise else None
+        )
         return cls(
             rows // size,
             columns // size,
@@ -81,6 +88,15 @@ class Geometry(NamedTuple):
             across = max(abs(self.sideways[0] - lens.xcenter), abs(self.columns + self.sideways[1] - lens.xcenter))
             down = max(abs(self.along[0] - lens.ycenter), abs(self.rows + self.along[1] - lens.ycenter)) + self.climb
             lens.require_unfolded(math.hypot(across, down))
+
+    def require_within_reach(self, bin: int) -> None:
+        """A helix makes a line of each row that a slice may be on, even beyond the detector."""
+        top, bottom = self._reach(0, 0)
+        if self.helix and (moved := bottom - top - 2 * _TAPS - 1) > max(self.rows, _LEAST_REACH):
+            raise invalid(
+                f"shifts_px and distortion move the picture by {moved * bin:,} rows, which is more than the detector's "
+                f"height. Leave out any stray shift, and count a steady drift in {NAME}."
+            )
 
     def _reach(self, first: int, last: int) -> tuple[int, int]:
         if not self.is_mapped:

@@ -5,8 +5,6 @@ commands that reconstruct, and a part of what is recorded with results and expor
 """
 
 import difflib
-import itertools
-import math
 import re
 from collections.abc import Collection, Iterable, Mapping
 from typing import TYPE_CHECKING, Annotated, Any, Literal, NamedTuple, cast, get_args
@@ -15,6 +13,7 @@ import msgspec
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.lens import Lens
+from slicefarm.model.shifts import Shifts
 from slicefarm.model.steps import MOST_STEPS, Step, at_stage
 
 FilterName = Literal["ramlak", "shepp", "hann", "parzen"]
@@ -207,7 +206,7 @@ SETTINGS: dict[str, tuple[Any, About]] = {name: get_args(kind) for name, kind in
 QUANTITIES = [name for name, (kind, _) in SETTINGS.items() if kind in (float, float | None) and name != "center_guess"]
 """The settings that are real numbers."""
 CORRECTIONS = ("shifts_px", "distortion", "helical_rows_per_turn", "ring_method", "beam_hardening", "steps")
-_MOST_COEFFICIENTS, _MOST_SHIFT = 10, 16_384
+_MOST_COEFFICIENTS = 10
 COUNTING = {"flats": ("skip_flats", "closing_flats"), "darks": ("skip_darks",)}
 """The settings that count one kind of frame, and so mean nothing once other frames take its place."""
 
@@ -253,15 +252,7 @@ def take_corrections(settings: Changes) -> None:
         fields = lens if isinstance(lens, Mapping) else msgspec.structs.asdict(lens)
         msgspec.structs.force_setattr(settings, "distortion", Lens(**fields))
     if isinstance(shifts := settings.shifts_px, Iterable):
-        try:
-            if not isinstance(shifts, tuple) or any(list(map(type, pair)) != [float, float] for pair in shifts[:1]):
-                shifts = tuple((float(one), float(other)) for one, other in shifts)
-            is_near = math.hypot(*itertools.chain(*shifts)) <= _MOST_SHIFT  # A takeover loads many, so this is quick.
-        except (TypeError, ValueError) as error:
-            raise invalid(f"shifts_px must be two numbers for each projection: {error}.") from None
-        for shift in () if is_near else itertools.chain(*shifts):
-            require_within("A shift in shifts_px", shift, -_MOST_SHIFT, _MOST_SHIFT)
-        msgspec.structs.force_setattr(settings, "shifts_px", shifts)
+        msgspec.structs.force_setattr(settings, "shifts_px", Shifts.of(shifts))
     if settings.steps:
         if isinstance(settings.steps, str):
             raise invalid(f"steps is a list, such as [{settings.steps[:100]!r}].")

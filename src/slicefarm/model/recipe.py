@@ -11,6 +11,7 @@ from msgspec import UNSET, UnsetType
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.helix import NAME as HELICAL
+from slicefarm.model.helix import RISES
 from slicefarm.model.metadata import ScanMetadata, checked, joined
 from slicefarm.model.output import MAX_SIDE_IN_0_8
 from slicefarm.model.phase import check_optics
@@ -23,6 +24,7 @@ from slicefarm.model.processing import (
     drop_repeats,
     given,
     merged,
+    require_within,
     take_corrections,
     with_number,
 )
@@ -61,7 +63,7 @@ class CenterSearch(msgspec.Struct, frozen=True, kw_only=True):
     doubt: str | None = None
     """Why this centre should be checked with a sweep, as a sentence."""
     by_value: tuple[float, ...] = ()
-    """For a sweep of the tilt: the centre that is found with each of its values."""
+    """For a sweep of the tilt or of a helix's rise: the centre that is found with each of its values."""
 
 
 class LeftOut(msgspec.Struct, frozen=True):
@@ -77,6 +79,11 @@ class LeftOut(msgspec.Struct, frozen=True):
     @property
     def frames(self) -> list[int]:
         return numbers_of(self.runs)
+
+    def after(self, projections: int) -> "LeftOut":
+        """In a scan that has so many more in front."""
+        by = projections * (self.kind == "projections")
+        return msgspec.structs.replace(self, runs=tuple((first + by, last + by) for first, last in self.runs))
 
     def as_in_the_original(self, origin: "Origin | None") -> "LeftOut":
         if not origin or not origin.missing_frames.get(self.kind):
@@ -133,7 +140,7 @@ class Sweep(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
     @property
     def moves_center(self) -> bool:
         """Whether the search gives another centre for each value."""
-        return self.setting == "tilt_deg"
+        return self.setting in ("tilt_deg", HELICAL)
 
     def has_separate_sums(self, settings: ScanSettings) -> bool:
         """Centres share their lines, unless each has its own say in which stripes are taken out of those."""
@@ -160,11 +167,8 @@ class Sweep(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
             raise invalid(f"A sweep has 1 to {most:,} {what}, not {len(self.numbers):,}.")
         if not self.setting:
             return settings.changed({"center": self.centers[len(self.centers) // 2]})
-        for value in self.values * (self.setting == HELICAL):
-            if not (helix := (one := self.at(settings, value)).helix):
-                raise invalid(f"A sweep of {HELICAL} cannot have 0, since that scan has another volume.")
-            helix.require_volume(one.bin)
-            one.slices_of(self.row, self.row + 1)
+        if self.setting == HELICAL:
+            return self._with_first_rise(settings)
         # No other checks or margins depend on the angles, and going through 30,000 for each would take seconds.
         few = {"angles_deg": (0.0,), "turn": None, "skip_projections": (), "shifts_px": settings.shifts_of([0])}
         one_view = settings.first_volume.changed(few)
@@ -173,7 +177,23 @@ class Sweep(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
             check_optics(one, one.columns)
         if self.setting in ("energy_kev", "distance_mm", "pixel_size_um") and not settings.paganin:
             raise invalid(f"{self.setting} changes no slice without phase retrieval. Give paganin too.")
-        return self.at(settings, max(each, key=lambda value: each[value].margin_rows))
+        return self.at(settings, max(each, key=lambda value: (each[value].margin_rows, each[value].geometry.climb)))
+
+    def _with_first_rise(self, settings: ScanSettings) -> ScanSettings:
+        """Settings for each value would take seconds, so the others are checked by their helices."""
+        if not all(self.values):
+            raise invalid(f"A sweep of {HELICAL} cannot have 0, since that scan has another volume.")
+        first = self.at(settings, self.values[0])
+        assert first.helix
+        for value in self.values:
+            require_within(f"The size of {HELICAL}", abs(value), *RISES)
+            (helix := first.helix.with_rise(value / first.bin)).require_volume(first.bin)
+            if not 0 <= self.row < (rows := helix.slices * first.bin):
+                raise invalid(f"Cannot use row {self.row} with each of these rises. Choose rows from 0 to {rows - 1}.")
+            require_within(f"With {HELICAL} {value:g}, the number of rows", rows, 1, MAX_SIDE)
+            helix.require_two_angles(first.usable, range(row := self.row // first.bin, row + 1))
+        check_optics(first, first.columns)
+        return first
 
 
 class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -427,6 +447,11 @@ def warnings_about(
         found.append(
             "The projections that were left out make a wide gap in the turn, so expect streaks. Name them with "
             "--skip-projections, and the views from the opposite side will be weighted to fill it."
+        )
+    if settings.helix and (beyond := settings.helix.slices_out_of_view):
+        found.append(
+            f"With the shifts, slices {runs(beyond)} of the helix are in view for under half a turn. The detector's "
+            "edge stands in for the rest, so they are true only for a sample that changes little with height."
         )
     if search and search.doubt:
         found.append(search.doubt)

@@ -8,6 +8,7 @@ import contextlib
 import functools
 import itertools
 import math
+from array import array
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence, Sized
 from typing import Any, Literal, get_args
@@ -17,7 +18,7 @@ from msgspec.structs import force_setattr, replace
 
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.geometry import Geometry
-from slicefarm.model.helix import Helix
+from slicefarm.model.helix import RISES, Helix
 from slicefarm.model.lens import Lens
 from slicefarm.model.metadata import ScanMetadata, checked
 from slicefarm.model.output import MAX_SIDE as MAX_SIDE
@@ -219,7 +220,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     def _check_helix(self) -> None:
         """`check_geometry` has the rest, which a few of a sound scan's projections need not meet."""
         if rise := self.helical_rows_per_turn:
-            require_within("The size of helical_rows_per_turn", abs(rise), 1e-3, 1e5)
+            require_within("The size of helical_rows_per_turn", abs(rise), *RISES)
             others = {"measured_angles": self.measured_angles, "tilt_deg": self.tilt_deg, "turn": self.turn is not None}
             for name in filter(others.get, others):
                 raise invalid(f"helical_rows_per_turn does not go with {name}. Leave out one of them.")
@@ -409,6 +410,12 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     @functools.cached_property
     def _used_projections(self) -> Sequence[int]:
         return self.used("projections")
+
+    @functools.cached_property
+    def usable(self) -> Sequence[int]:
+        """The projections that are used, and those that would be if they were not blank."""
+        used, blanks = self._used_projections, self.blank_projections or ()
+        return used if isinstance(used, range) else array("q", sorted({*used, *blanks}) if blanks else used)
 
     def band_rows(self, slices: float) -> float:
         """About how many rows are read for so many slices."""

@@ -187,7 +187,10 @@ def _about(settings: ScanSettings) -> _About:
     """It is kept as a cached property would be, since even hashing the angles is too slow for the scheduler."""
     kept: dict[str, _About] = vars(settings)
     if "_about" not in kept and (helix := settings.helix):  # What holds for all its storeys.
-        fewest, has_opposites = min(map(len, map(settings.used_within, helix.windows))), helix.seen_deg > 180
+        fewest, has_opposites = (
+            int(helix.windows.among(settings.used("projections")).lengths.min()),
+            helix.seen_deg > 180,
+        )
         kept["_about"] = _About(helix.seen_deg / 180, has_opposites, False, False, fewest)
     return kept.get("_about") or kept.setdefault("_about", _about_angles(settings.chosen.angles_deg))
 

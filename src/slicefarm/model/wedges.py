@@ -10,9 +10,9 @@ _WEDGE_DEG, _WEDGE_RATIO = 10.0, 4.0
 _BY_CHANCE = 1e-4
 """Any gap over `_WEDGE_DEG` is also a wedge if random angles would leave it less often than this."""
 FEWEST_ANGLES = 16
-_PER_DEG = 10
+PER_DEG = 10
 """Directions are rounded, so that repeats count once and little is left to sort."""
-_HALF_TURN = 180 * _PER_DEG
+HALF_TURN = 180 * PER_DEG
 
 
 def arc_deg(angles_deg: Sequence[float]) -> float:
@@ -30,18 +30,19 @@ def missing_wedges(angles_deg: Sequence[float]) -> list[tuple[float, float]]:
     """Widest first, each as its two edges in degrees. The lower edge comes first, and is below 180."""
     if len(angles_deg) < FEWEST_ANGLES:
         return []
-    seen = sorted({round(angle * _PER_DEG) % _HALF_TURN for angle in angles_deg})
-    gaps = sorted(itertools.pairwise([*seen, seen[0] + _HALF_TURN]), key=lambda edges: edges[0] - edges[1])
+    seen = sorted({round(angle * PER_DEG) % HALF_TURN for angle in angles_deg})
+    gaps = sorted(itertools.pairwise([*seen, seen[0] + HALF_TURN]), key=lambda edges: edges[0] - edges[1])
     widths = [end - start for start, end in gaps] + [0]
+    wedges = itertools.takewhile(lambda rank: is_wedge(widths, rank, len(seen)), range(len(gaps)))
+    return [(gaps[rank][0] / PER_DEG, gaps[rank][1] / PER_DEG) for rank in wedges]
 
-    def is_wedge(rank: int) -> bool:
-        if rank == 0 and stands_out(widths[0] / _PER_DEG, widths[1] / _PER_DEG):
-            return True
-        chance = len(seen) * (1 - widths[rank] / _HALF_TURN) ** (len(seen) - 1)
-        return widths[rank] > _WEDGE_DEG * _PER_DEG and chance < _BY_CHANCE
 
-    wedges = itertools.takewhile(is_wedge, range(len(gaps)))
-    return [(gaps[rank][0] / _PER_DEG, gaps[rank][1] / _PER_DEG) for rank in wedges]
+def is_wedge(widths: Sequence[int], rank: int, directions: int) -> bool:
+    """Of the gaps between so many rounded directions, widest first."""
+    if rank == 0 and stands_out(widths[0] / PER_DEG, widths[1] / PER_DEG):
+        return True
+    chance = directions * (1 - widths[rank] / HALF_TURN) ** (directions - 1)
+    return widths[rank] > _WEDGE_DEG * PER_DEG and chance < _BY_CHANCE
 
 
 def widens_a_gap(planned_deg: Sequence[float], left_deg: Sequence[float]) -> bool:

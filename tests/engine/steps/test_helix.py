@@ -109,7 +109,7 @@ def test_the_volume_is_every_height_that_is_seen_for_half_a_turn_and_a_task_gets
     task = range(first := int(rng.integers(helix.slices)), int(rng.integers(first, helix.slices)) + 1)
     outer, inner = Bands.of(settings, task), Bands.of(settings, task[len(task) // 2 :][:3])
     assert outer.height <= len(task) + 5 and set(inner.rows) <= set(outer.rows) <= set(range(rows))
-    for number in inner.starts:
+    for number in range(settings.angles):
         own = set(inner.of_frame("projections", number))
         assert own <= set(outer.of_frame("projections", number)) <= set(outer.rows)
 

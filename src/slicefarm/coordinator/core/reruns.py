@@ -12,7 +12,6 @@ from slicefarm.coordinator.core.series.series import Series
 from slicefarm.model.blanks import as_chosen, skipping_blanks
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.flips import require_same_flips
-from slicefarm.model.helix import NAME as HELICAL
 from slicefarm.model.incomplete import doing_without, noting, series_without
 from slicefarm.model.measured import as_measured
 from slicefarm.model.metadata import joined
@@ -177,8 +176,7 @@ def _moves_center(asked: Rerun, scan: Queued, has_other_flats: bool) -> bool:
     tilts = "tilt_deg" in given(asked) or (asked.sweep and asked.sweep.moves_center)
     maps = [(getattr(asked, name), getattr(scan.declared, name) or ()) for name in ("shifts_px", "distortion")]
     maps += [(asked.helical_rows_per_turn, scan.declared.helical_rows_per_turn or 0)]
-    becomes_helical = asked.sweep and asked.sweep.setting == HELICAL and not scan.declared.helix
-    moves = tilts or becomes_helical or any(new not in (None, old) for new, old in maps)
+    moves = tilts or any(new not in (None, old) for new, old in maps)
     return bool(has_other_flats or asked.angles_deg or moves or _takes_other_projections(asked, scan))
 
 

@@ -16,7 +16,6 @@ import numpy as np
 from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
-from slicefarm.engine.bad_projections import FEWEST_ANGLES
 from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.rounding import Rounded, rounded
 from slicefarm.engine.running_sum import RunningSum
@@ -28,17 +27,17 @@ from slicefarm.engine.steps.moving import Mover
 from slicefarm.engine.steps.own import slope_of, unit_of
 from slicefarm.engine.steps.stages import OnProjections, Stage, called_once, rows_read, stages_for, within
 from slicefarm.engine.steps.stripes import steadied_after
+from slicefarm.engine.storeys import storeys_of
 from slicefarm.engine.summing import Corrected, Summing
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import READING
 from slicefarm.model.bands import Bands
 from slicefarm.model.engines import AsIn11
-from slicefarm.model.helix import Helix
 from slicefarm.model.noise import can_measure_noise, follows_noise, least_noise_share
 from slicefarm.model.processing import CORRECTIONS
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FrameKind, ScanSettings
-from slicefarm.model.sectors import LEAST_ANGLES, as_summed, in_sectors, late_flats
+from slicefarm.model.sectors import late_flats
 from slicefarm.model.steps import at_stage, failed
 
 _CACHED_PIXELS, _STRETCH_PIXELS = 1 << 18, 1 << 22
@@ -95,26 +94,11 @@ def _is_put_off(settings: ScanSettings) -> bool:
 def runs_of_rows(
     settings: ScanSettings, rows: range, cores: int, lit: range | None
 ) -> Iterator[tuple[range, ScanSettings]]:
-    """Runs of these rows that are summed together, each with the settings that pick its projections."""
-    if not (helix := settings.helix):
-        step = _FEW_ROWS * math.ceil(cores / _FEW_ROWS) if _is_put_off(settings) else len(rows)
-        yield from ((rows[start : start + step], settings) for start in range(0, len(rows), step))
-        return
-    width = as_summed(settings).unbinned_slice_columns
-    for some, window in _storeys(settings, helix, rows, lit):
-        changes: dict[str, Any] = {"pick_projections": tuple(settings.used_within(window)), "slice_width": width}
-        if len({settings.angles_deg[number] for number in changes["pick_projections"]}) < 2:
-            blanks = {*settings.blank_projections} if settings.blank_projections else set()  # Those are then left out.
-            changes |= {"skip_projections": (), "blank_projections": UNSET}
-            changes["pick_projections"] = tuple(sorted({*changes["pick_projections"], *blanks.intersection(window)}))
-        yield some, replace(settings, **changes)
-
-
-def _storeys(settings: ScanSettings, helix: Helix, rows: range, lit: range | None) -> Iterator[tuple[range, range]]:
-    """Skips may leave too few of the projections in which a slice is lit."""
-    fewest = LEAST_ANGLES if in_sectors(settings) else FEWEST_ANGLES
-    for some, window in helix.storeys(rows, lit):
-        yield from [(some, window)] if len(settings.used_within(window)) >= fewest else helix.storeys(some)
+    """Runs of these rows that are summed together, each with its settings."""
+    if settings.helix:
+        return storeys_of(settings, rows, lit)
+    step = _FEW_ROWS * math.ceil(cores / _FEW_ROWS) if _is_put_off(settings) else len(rows)
+    return ((rows[start : start + step], settings) for start in range(0, len(rows), step))
 
 
 def calibration_for(settings: ScanSettings, rows: range, is_exact: bool) -> Calibration:
@@ -126,7 +110,7 @@ def calibration_for(settings: ScanSettings, rows: range, is_exact: bool) -> Cali
 class Corrector:
     """Feed it as a sum of `rows`. `summing` has those rows, and settings `behind_the_seam`.
 
-    In a helix, the rows are of one storey, and the settings pick its projections. Only `add` calls a beamline's steps.
+    In a helix, the rows are of one storey, with settings of its own. Only `add` calls a beamline's steps.
     """
 
     def __init__(

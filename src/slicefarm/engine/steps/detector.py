@@ -15,6 +15,7 @@ from slicefarm.engine.medians import middle
 from slicefarm.engine.resampling import Resampler
 from slicefarm.engine.saturation import EVERY, clipped_pixels
 from slicefarm.engine.steps import _native
+from slicefarm.engine.storeys import within_scan
 from slicefarm.engine.summing import equal_runs
 from slicefarm.engine.verdicts import FILL, GOOD, READING, listed
 from slicefarm.engine.zingers import Zingers
@@ -175,7 +176,8 @@ class Detector:
     def __init__(self, settings: ScanSettings, calibration: Calibration, places: np.ndarray) -> None:
         self._settings, self._calibration, self._places = settings, calibration, places
         self._pixels = calibration.pixels
-        self.shares = ((np.array(settings.used("projections")) + 0.5) / settings.angles - 0.5).astype(np.float32)
+        own, angles = within_scan(settings)
+        self.shares = ((np.array(settings.used("projections")) + own.start + 0.5) / angles - 0.5).astype(np.float32)
         self._field, self._middle = calibration.field.part, places[len(places) // 2]
         self.field = self._field(self._middle)
         """In the middle of those projections."""

@@ -61,6 +61,10 @@ def test_a_rise_is_counted_in_the_pixels_height(h5, pixel_size_um):
     assert read.settings.helical_rows_per_turn == (-3.6 if pixel_size_um else -7.2)
 
 
+def test_the_height_of_a_helix_is_that_at_its_first_projection(h5):
+    assert Read(recording(h5, y=np.r_[[0] * 4, RISE - 500])).settings.metadata["stage_y_mm"] == 1
+
+
 def test_a_centring_stage_is_not_taken_for_moves(h5):
     at = np.radians(ANGLES // 60 * 60)
     with pytest.raises(Problem, match=r"x_translation .*z_translation changes too.*--shifts none"):

@@ -98,7 +98,7 @@ class Footprint(NamedTuple):
             storey_bytes = _STOREY_BYTES + angles * _STOREY_ANGLE_BYTES + margins * (own_line_bytes + correcting_bytes)
             is_for_each = sweep and sweep.has_separate_sums(settings)
             tables_bytes += passed_bytes + 2 * storey_bytes
-            storeys_bytes = passed_bytes + storey_bytes if is_for_each else int(storey_bytes / helix.storey_rows)
+            storeys_bytes = passed_bytes + storey_bytes if is_for_each else int(storey_bytes / helix.low_storey_rows)
             storeys_bytes += own_line_bytes
         if not sweep:
             resident_bytes = max(line_bytes if margins else held_bytes, opening_bytes) + int(_IN_USE * one_sum_bytes)

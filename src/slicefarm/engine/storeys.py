@@ -33,7 +33,7 @@ def storeys_of(settings: ScanSettings, rows: range, lit: range | None) -> Iterat
             used = sorted({*used, *(number for number in settings.blank_projections or () if number in window)})
         own = {
             "angles_deg": angles_deg,
-            "shifts_px": settings.shifts_px and settings.shifts_px[window.start : window.stop],
+            "shifts_px": settings.shifts_of(window),
             "pick_projections": tuple(number - window.start for number in used) if len(used) < len(window) else (),
         }
         yield some, _storey_class(type(settings))(**shared | own, place=_Place(settings, window))

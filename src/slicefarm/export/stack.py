@@ -125,12 +125,18 @@ def _readings(
             if not stages
             else "Heights need the pixel size, which these scans lack. Give each scan's first slice with --offsets."
         )
-    firsts = [first_row_of(recipe) / recipe.settings.bin for recipe in recipes.values()]
+    firsts = list(map(_first_slice_on_the_detector, recipes.values()))
     return [
         [sign * 1000 * mm / pixel_um / settings[0].bin + first for mm, first in zip(some, firsts, strict=True)]
         for some in stages
         for sign in (1, -1)
     ]
+
+
+def _first_slice_on_the_detector(recipe: Recipe) -> float:
+    """A helix's height is that at its first projection."""
+    helix = recipe.settings.helix
+    return first_row_of(recipe) / recipe.settings.bin + (helix.first_row if helix else 0)
 
 
 def _placed(planned: Sequence[Layer], steps: Sequence[_Step]) -> tuple[Layer, ...]:

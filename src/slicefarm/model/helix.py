@@ -73,8 +73,12 @@ class Helix:
         return int(self.windows.lengths.max())
 
     @functools.cached_property
-    def storey_rows(self) -> float:
-        """About how many slices a storey has, where they are low."""
+    def mean_storey_rows(self) -> float:
+        return self.slices / (len(self.windows.storeys()) - 1)
+
+    @functools.cached_property
+    def low_storey_rows(self) -> float:
+        """The mean without the tallest, since a task may have none of those."""
         edges = self.windows.storeys()
         heights = edges[1:] - edges[:-1]
         heights.sort()

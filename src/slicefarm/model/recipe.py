@@ -1,6 +1,7 @@
 """What a reconstruction was made from and how: everything that is recorded with its result."""
 
 import importlib.metadata
+import itertools
 import math
 import numbers
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -11,7 +12,7 @@ from msgspec import UNSET, UnsetType
 
 from slicefarm.model.errors import invalid
 from slicefarm.model.helix import NAME as HELICAL
-from slicefarm.model.helix import RISES
+from slicefarm.model.helix import RISES, Helix
 from slicefarm.model.metadata import ScanMetadata, checked, joined
 from slicefarm.model.output import MAX_SIDE_IN_0_8
 from slicefarm.model.phase import check_optics
@@ -90,12 +91,14 @@ class LeftOut(msgspec.Struct, frozen=True):
             return self
         return msgspec.structs.replace(self, runs=runs_of(origin.numbers(self.kind, self.frames)))
 
-    def sentence(self, rows: int, origin: "Origin | None" = None) -> str:
+    def sentence(self, rows: int, origin: "Origin | None" = None, is_helical: bool = False) -> str:
         """`rows` is the number of all rows so far. A re-run's frames are called by their numbers in the original."""
         frames = self.as_in_the_original(origin).frames
         named = f"{self.kind} {runs(frames)} were" if len(frames) > 1 else f"{self.kind[:-1]} {frames[0]} was"
         where = f" of {self.rows:,} of {rows:,} slices" if self.rows < rows else ""
-        return f"Counting from 0, {named} left out{where} for {_REASONS[self.reason]}."
+        passing = (self.kind, self.reason, is_helical) == ("projections", "fill", True)
+        why = "showing those heights on rows that get no beam, or " * passing + _REASONS[self.reason]
+        return f"Counting from 0, {named} left out{where} for {why}."
 
 
 class PixelFlaws(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -430,29 +433,8 @@ def warnings_about(
 ) -> list[str]:
     """`flaws` are those of this many rows."""
     pixels, angles, found = rows * (settings.columns // settings.bin), settings.chosen.angles, list[str]()
-    gone = {k for some in flaws.left_out if some.kind == "projections" and 2 * some.rows >= rows for k in some.frames}
-    left = [settings.angles_deg[k] for k in settings.used("projections") if k not in gone] if gone else []
-    if lacking := settings.slices_with_wedges:
-        found.append(
-            f"For slices {runs(lacking)} of the helix, the angles miss a wedge of the half turn. "
-            "Expect streaks, smeared edges and wrong values in those."
-        )
-    elif wedges := missing_wedges(left) if gone else settings.wedges:
-        missing = " and ".join(f"{end - start:.4g} degrees from {start:g} to {end:g}" for start, end in wedges)
-        found.append(
-            f"The angles do not cover a half turn. Modulo 180, they miss a wedge of {missing}. "
-            "Expect streaks, smeared edges and wrong values."
-        )
-    elif gone and widens_a_gap(settings.chosen.angles_deg, left):
-        found.append(
-            "The projections that were left out make a wide gap in the turn, so expect streaks. Name them with "
-            "--skip-projections, and the views from the opposite side will be weighted to fill it."
-        )
-    if settings.helix and (beyond := settings.helix.slices_out_of_view):
-        found.append(
-            f"With the shifts, slices {runs(beyond)} of the helix are in view for under half a turn. The detector's "
-            "edge stands in for the rest, so they are true only for a sample that changes little with height."
-        )
+    found += _of_a_helix(settings, settings.helix, flaws) if settings.helix else _of_gaps(settings, flaws, rows)
+    angles = max(1, round(angles * settings.helix.seen_share)) if settings.helix else angles
     if search and search.doubt:
         found.append(search.doubt)
     view, side = settings.view_columns_about(settings.center), settings.unbinned_slice_columns
@@ -460,7 +442,7 @@ def warnings_about(
         found.append(f"The turn shows {view:,} columns, but slices hold only the inner {side:,}.")
     if flaws.bad_pixels + flaws.mended_samples / angles - flaws.saturated_pixels > _NO_BEAM_SHARE * pixels:
         found.append("Most of the detector measured nothing. Was the beam on, and are flats and darks the right ones?")
-    found += (some.sentence(rows, origin) for some in flaws.left_out)
+    found += (some.sentence(rows, origin, bool(settings.helix)) for some in flaws.left_out)
     if flaws.continued_lines:
         found.append(
             "The axis is off the middle and the turn has a gap, so some rays through the sample were never measured. "
@@ -481,3 +463,36 @@ def warnings_about(
             "not finite, and were clamped or filled." + " Were the darks taken with the beam on?" * many
         )
     return [*settings.notes, *found]
+
+
+def _of_gaps(settings: ScanSettings, flaws: Flaws, rows: int) -> Iterator[str]:
+    gone = {k for some in flaws.left_out if some.kind == "projections" and 2 * some.rows >= rows for k in some.frames}
+    left = [settings.angles_deg[k] for k in settings.used("projections") if k not in gone] if gone else []
+    if wedges := missing_wedges(left) if gone else settings.wedges:
+        missing = " and ".join(f"{end - start:.4g} degrees from {start:g} to {end:g}" for start, end in wedges)
+        yield (
+            f"The angles do not cover a half turn. Modulo 180, they miss a wedge of {missing}. "
+            "Expect streaks, smeared edges and wrong values."
+        )
+    elif gone and widens_a_gap(settings.chosen.angles_deg, left):
+        yield (
+            "The projections that were left out make a wide gap in the turn, so expect streaks. Name them with "
+            "--skip-projections, and the views from the opposite side will be weighted to fill it."
+        )
+
+
+def _of_a_helix(settings: ScanSettings, helix: Helix, flaws: Flaws) -> Iterator[str]:
+    """A bad projection is lost to every slice that it shows. Unlit rows count as fill, and cost each slice others."""
+    bad = (some for some in flaws.left_out if some.kind == "projections" and some.reason != "fill")
+    gone = {number for some in bad for number in some.frames}
+    left = [*itertools.filterfalse(gone.__contains__, settings.used("projections"))] if gone else None
+    if lacking := settings.slices_with_wedges if left is None else helix.slices_with_wedges(left):
+        yield (
+            f"For slices {runs(lacking)} of the helix, the angles miss a wedge of the half turn. "
+            "Expect streaks, smeared edges and wrong values in those."
+        )
+    if beyond := helix.slices_out_of_view:
+        yield (
+            f"With the shifts, slices {runs(beyond)} of the helix are in view for under half a turn. The detector's "
+            "edge stands in for the rest, so they are true only for a sample that changes little with height."
+        )

@@ -11,7 +11,7 @@ import math
 from array import array
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence, Sized
-from typing import Any, Literal, get_args
+from typing import Any, Literal, cast, get_args
 
 from msgspec import UNSET, UnsetType
 from msgspec.structs import force_setattr, replace
@@ -28,6 +28,7 @@ from slicefarm.model.processing import CORRECTIONS, Numbers, Processing, drop_re
 from slicefarm.model.selection import runs, turns, turns_across_pauses
 from slicefarm.model.series import MAX_PROJECTIONS as MAX_PROJECTIONS
 from slicefarm.model.series import NOT_FOR_SERIES, SERIES_FIELDS, SERIES_NEEDS, counted_within
+from slicefarm.model.shifts import Shifts
 from slicefarm.model.steps import Sizes, Step, most_margin, rows_for
 from slicefarm.model.wedges import arc_deg, missing_wedges
 from slicefarm.model.windowing import Windowing
@@ -142,7 +143,8 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         require_within("lost_frames", self.lost_frames, 0, 1e9)
         require_within("The number of notes", len(self.notes), 0, MAX_NOTES)
         require_within("The length of a note", max(map(len, self.notes), default=0), 0, MAX_NOTE_LENGTH)
-        if not math.hypot(*self.angles_deg) <= 1e6:  # A takeover loads millions of angles, so this is quick.
+        # A takeover loads millions of angles, so this is quick. A NaN fails the first test.
+        if not ((size := math.hypot(*self.angles_deg)) <= 1e6 or (size > 0 and max(map(abs, self.angles_deg)) <= 1e6)):
             for index, angle in enumerate(self.angles_deg):
                 require_within(f"angles_deg[{index}]", angle, -1e6, 1e6)
         if self.angles > 1 and all(angle == self.angles_deg[0] for angle in self.angles_deg):
@@ -254,8 +256,10 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
 
     def used(self, kind: FrameKind) -> Sequence[int]:
         """The numbers of the frames that are picked and not skipped, ascending."""
-        picked, skipped = self._picked(kind), set(getattr(self, f"skip_{kind}"))
-        return [index for index in picked if index not in skipped] if skipped else picked
+        if (name := f"_used_{kind}") not in (kept := vars(self)):
+            picked, skipped = self._picked(kind), set(getattr(self, f"skip_{kind}"))
+            kept[name] = list(itertools.filterfalse(skipped.__contains__, picked)) if skipped else picked
+        return cast("Sequence[int]", kept[name])
 
     def _picked(self, kind: FrameKind) -> Sequence[int]:
         if kind == "projections" and self.turn is not None:
@@ -269,10 +273,10 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         """The scan of only the frames that are used. It has the same slices, unless flats are interpolated."""
         if self.is_series:
             return self.first_volume.chosen
-        unused = {kind: set(range(self.count(kind))).difference(self.used(kind)) for kind in FRAME_KINDS}
-        if not any(unused.values()):
+        used = {kind: self.used(kind) for kind in FRAME_KINDS}
+        if all(len(some) == self.count(kind) for kind, some in used.items()):
             return self
-        return self.without(unused).as_wide_as(self)
+        return self._with_only(used, None).as_wide_as(self)
 
     def as_wide_as(self, other: "ScanSettings") -> "ScanSettings":
         width = other.unbinned_slice_columns
@@ -282,14 +286,20 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         """As if these frames had never been taken. The others move up, and stay picked or skipped."""
         if not any(frames.values()):
             return self
-        left = {kind: sorted(set(range(self.count(kind))).difference(frames.get(kind, ()))) for kind in FRAME_KINDS}
+        gone = {kind: set(frames.get(kind, ())) for kind in FRAME_KINDS}
+        left = {kind: [*itertools.filterfalse(gone[kind].__contains__, range(self.count(kind)))] for kind in gone}
+        return self._with_only(left, self._picked("projections"))
+
+    def _with_only(self, left: Mapping[FrameKind, Sequence[int]], picks: Sequence[int] | None) -> "ScanSettings":
+        """No `picks` are needed if all that are left are picked."""
 
         def moved_up(numbers: Iterable[int], kind: FrameKind = "projections") -> Numbers:
             wanted = set(numbers)
-            return tuple(new for new, old in enumerate(left[kind]) if old in wanted)
+            return tuple(itertools.compress(itertools.count(), map(wanted.__contains__, left[kind]))) if wanted else ()
 
-        angles = tuple(self.angles_deg[index] for index in left["projections"])
-        if not (picked := moved_up(self._picked("projections"))):
+        angles = tuple(map(self.angles_deg.__getitem__, left["projections"]))
+        picked = range(len(angles)) if picks is None or len(picks) == self.angles else moved_up(picks)
+        if not picked:
             raise invalid("None of the projections that are picked is there, so nothing can be made of the scan.")
         skips = {f"skip_{kind}": moved_up(getattr(self, f"skip_{kind}"), kind) for kind in FRAME_KINDS}
         is_all = len(picked) == len(angles)
@@ -301,14 +311,14 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
             flats=len(left["flats"]),
             darks=len(left["darks"]),
             closing_flats=self.closing_flats and sum(k >= self.flats - self.closing_flats for k in left["flats"]),
-            pick_projections=() if is_all or is_turn else picked,
+            pick_projections=() if is_all or is_turn else tuple(picked),
             turn=self.turn if is_turn else None,
             blank_projections=moved_up(self.blank_projections or ()) or UNSET,
             **skips,
         )
 
     def shifts_of(self, projections: Iterable[int]) -> tuple[tuple[float, float], ...]:
-        return tuple(self.shifts_px[number] for number in projections) if self.shifts_px else ()
+        return Shifts(map(self.shifts_px.__getitem__, projections)) if self.shifts_px else ()
 
     def changed(self, recipe: Mapping[str, Any]) -> "ScanSettings":
         if self.is_series:
@@ -364,7 +374,7 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
     @functools.cached_property
     def slices_with_wedges(self) -> list[int]:
         """Of a helix, where each has its own angles."""
-        return self.helix.slices_with_wedges(self._used_projections) if self.helix else []
+        return self.helix.slices_with_wedges(self.used("projections")) if self.helix else []
 
     @functools.cached_property
     def margin_rows(self) -> int:
@@ -404,17 +414,13 @@ class ScanSettings(Processing, OutputGeometry, frozen=True, kw_only=True, forbid
         return replace(self, rows=count * self.bin)
 
     def used_within(self, projections: range) -> Sequence[int]:
-        used = self._used_projections
+        used = self.used("projections")
         return used[bisect_left(used, projections.start) : bisect_left(used, projections.stop)]
-
-    @functools.cached_property
-    def _used_projections(self) -> Sequence[int]:
-        return self.used("projections")
 
     @functools.cached_property
     def usable(self) -> Sequence[int]:
         """The projections that are used, and those that would be if they were not blank."""
-        used, blanks = self._used_projections, self.blank_projections or ()
+        used, blanks = self.used("projections"), self.blank_projections or ()
         return used if isinstance(used, range) else array("q", sorted({*used, *blanks}) if blanks else used)
 
     def band_rows(self, slices: float) -> float:

@@ -27,6 +27,8 @@ _RESAMPLING, _TILTING = 0.1, 0.3
 """Likewise, of taking in a row of the detector to bin or straighten it, and of straightening a slice's line."""
 _SEAM, _MOVING, _SORTING = 0.3, 0.4, 1.0
 """Likewise, of a line's way through the corrections, of undoing shifts and a lens, and of ring removal by sorting."""
+_STOREY_SAMPLES, _STOREY_ANGLE_SAMPLES = 200_000, 300
+"""What a helix's storey costs to begin, and for each of its projections, however narrow it is."""
 
 
 class Speed(msgspec.Struct, frozen=True, array_like=True):
@@ -36,7 +38,14 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
     """Under a `gups` cap, which stands for an engine whose cost follows updates."""
 
     def adding_s(self, settings: ScanSettings, rows: float, angles: float) -> float:
-        angles *= settings.helix.seen_share if settings.helix else 1
+        if not (helix := settings.helix):
+            return self._adding_s(settings, rows, angles)
+        storeys, seen = max(1, rows / helix.mean_storey_rows), angles * helix.seen_share
+        own_samples = _STOREY_SAMPLES * angles / settings.angles + _STOREY_ANGLE_SAMPLES * seen
+        return storeys * self._adding_s(settings, rows / storeys, seen, own_samples)
+
+    def _adding_s(self, settings: ScanSettings, rows: float, angles: float, more_samples: float = 0) -> float:
+        """To one sum."""
         if (sectored := in_sectors(settings)) or late_flats(settings):
             correcting = settings.remove_rings * _WATCHING
         else:
@@ -55,6 +64,7 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
         work += rows * _MOVING * settings.is_mapped
         of_steps = _samples_of(settings, "projection") * (rows + settings.margin_rows) / BLOCK_ROWS
         by_engine_s = (work * self._samples_a_line(settings) + of_steps) * angles / self.samples_per_s
+        by_engine_s += more_samples / self.samples_per_s
         return max(by_engine_s, settings.updates(rows, angles) / self.updates_per_s)
 
     def finishing_s(self, settings: ScanSettings) -> float:

@@ -8,9 +8,11 @@ from msgspec.structs import replace
 
 from slicefarm import engine
 from slicefarm.model.bands import Bands
+from slicefarm.model.engines import for_engine
 from slicefarm.model.errors import Problem
+from slicefarm.model.flaws import total_flaws
 from slicefarm.model.lens import Lens
-from slicefarm.model.recipe import Flaws, Recipe, Sweep, warnings_about
+from slicefarm.model.recipe import Flaws, LeftOut, Recipe, Sweep, warnings_about
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import in_sectors
 from tests.engine.steps.scans import Held, error
@@ -174,12 +176,90 @@ def test_blank_frames_cost_only_the_slices_that_they_would_have_shown(threads):
         ({"turn": 0}, "turn"),
         ({"measured_angles": True}, "measured_angles"),
         ({"skip_projections": tuple(range(76))}, "skip_projections"),
+        ({"shifts_px": [(0, 0)] * 299 + [(0, -9999)]}, "shifts_px and distortion move the picture by 9,999 rows"),
+        ({"distortion": Lens(30.0, 5000.0, (1.5,))}, "more than the detector's height"),
     ],
 )
 def test_what_gives_no_volume_is_refused_by_both_names(changes, words):
     with pytest.raises(Problem, match=words) as refusal:
         engine.check_geometry(declared(**{"rise": -20} | changes))
     assert refusal.value.status == 422 and "helical_rows_per_turn" in refusal.value.detail
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_with_shifts_a_slice_has_only_projections_that_show_it(seed):
+    rng = np.random.default_rng(seed)
+    rows, angles = int(rng.integers(30, 90)), np.arange(900) * rng.uniform(1, 2) * rng.choice([-1, 1])
+    along = np.linspace(0, rng.uniform(-0.3, 0.3) * rows, 900) + rng.uniform(-2, 2, 900) * (seed % 2)
+    settings = declared(
+        rise := rng.uniform(0.4, 1.2) * rows * rng.choice([-1, 1]), angles, rows, shifts_px=np.c_[0 * along, along]
+    )
+    helix, plain = settings.helix, declared(rise, angles, rows).helix
+    assert (helix.first_row, helix.slices) == (plain.first_row, plain.slices)
+    places = np.add.outer(helix.first_row + np.arange(helix.slices), rise * angles / 360 + along)
+    is_seen = np.abs(places - (rows - 1) / 2) < (rows - 1) / 2 + 1e-3
+    seen_deg = is_seen.sum(axis=1) * abs(angles[1])
+    for slices, window in helix.storeys(range(helix.slices)):
+        assert (len(window) + 1) * abs(angles[1]) >= 180
+        assert all(is_seen[number, window].all() for number in slices if seen_deg[number] > 180 + 60 * (seed % 2) + 3)
+    assert set(np.flatnonzero(seen_deg < 165)) <= {*helix.slices_out_of_view} <= set(np.flatnonzero(seen_deg < 175))
+    assert ("in view for under" in " ".join(warnings_about(settings, None, Flaws(), 1))) == bool(
+        helix.slices_out_of_view
+    )
+    earlier = for_engine("fourier-10", settings).helix
+    assert list(earlier.storeys(range(helix.slices))) == list(plain.storeys(range(helix.slices)))
+
+
+def test_a_drift_gives_the_slices_of_the_rise_that_it_amounts_to(threads):
+    scan, inner = Helical(-26.0, angles := np.arange(450) * 2.4), slice(10, 40)
+    drifting = {"helical_rows_per_turn": -30, "shifts_px": np.outer(angles, [0, 4 / 360])}
+    by = scan.settings.changed(drifting).helix.first_row - scan.settings.helix.first_row
+    assert max(map(error, scan.volume(threads, **drifting)[inner], scan.volume(threads)[by:][inner])) < 0.03
+
+
+def test_one_stray_shift_costs_other_slices_nothing():
+    shifts = np.zeros((len(TURNS), 2))
+    shifts[150, 1] = -40
+    helix = declared(20, shifts_px=shifts).helix
+    assert not helix.slices_out_of_view and helix.windows.lengths.min() >= 75
+
+
+def test_bad_frames_warn_of_their_wedge_by_their_numbers_in_the_scan(threads):
+    scan, flaws = Helical(-40.0), []
+    scan.frames["projections"][200:230] = 101
+    scan.volume(threads, flaws=flaws)
+    named = {number for one in flaws for some in one.left_out for number in some.frames}
+    assert named == set(range(200, 230))
+    lost = Flaws(left_out=(LeftOut("projections", "no_beam", ((200, 229),), 3),))
+    skipped = scan.settings.changed({"skip_projections": tuple(named)})
+    wedge, _ = warnings_about(scan.settings, None, lost, scan.settings.slices)
+    assert "wedge" in wedge and [wedge] == warnings_about(skipped, None, Flaws(), 1)
+
+
+def test_a_gap_between_modules_is_no_wedge_and_no_dead_detector(threads):
+    scan, flaws = Helical(-30.0, rows=range(40)), []
+    for kind in ("flats", "projections"):
+        scan.frames[kind][:, 20] = 100
+    scan.volume(threads, flaws=flaws)
+    said = " ".join(warnings_about(scan.settings, None, total_flaws(flaws), len(flaws)))
+    assert not total_flaws(flaws).bad_pixels and "wedge" not in said and "rows that get no beam" in said
+
+
+def test_a_sweep_of_the_rise_has_a_centre_for_each_and_one_width(threads):
+    scan, sweep = Helical(), Sweep(row=20, setting="helical_rows_per_turn", values=(20, -20))
+    search = engine.find_centers(sweep.applied_to(replace(scan.settings, center=None)), scan.read_band, sweep)
+    assert search.by_value[1] == engine.find_center(replace(scan.settings, center=None), scan.read_band).center
+    off_middle, sweep = replace(scan.settings, center=42), replace(sweep, values=(-28, -33))
+    assert len({sweep.at(off_middle, rise).slice_columns for rise in sweep.values}) == 2
+    assert len({image.shape for image in engine.reconstruct_sweep(off_middle, scan.read_band, threads, sweep)}) == 1
+
+
+def test_a_sweep_of_the_tilt_reads_the_rows_of_every_value():
+    settings = declared(0, rows=64, shifts_px=np.linspace([0, 0], [0.5, 1.5], len(TURNS)))
+    for tilts in np.random.default_rng(0).uniform(-2, 2, (50, 3)).tolist():
+        sweep = Sweep(row=32, setting="tilt_deg", values=tuple(tilts))
+        read = set(Bands.of(sweep.applied_to(settings), range(32, 33), sweep).rows)
+        assert all(set(sweep.at(settings, tilt).with_margins(range(32, 33))) <= read for tilt in tilts)
 
 
 def test_a_wide_helix_is_summed_in_sectors_unless_its_slices_are_seen_for_many_turns():

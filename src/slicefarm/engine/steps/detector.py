@@ -227,12 +227,13 @@ class Detector:
     def flaws(self, row: int, has_all_flats: bool) -> Flaws:
         """But for those of single projections."""
         pixels = self._calibration.whole if has_all_flats else self._pixels
+        own, saturated = self._middle[row], int(self._saturated[row])
+        if self._settings.helix and (lit := np.flatnonzero(~self._calibration.unlit)).size:
+            own = lit[np.abs(lit - own).argmin()]  # Its slice only passes over any unlit row, and does without it.
         verdicts = zip(FRAME_KINDS, (pixels.on_darks, pixels.on_flats), strict=False)
-        of_kinds = (
-            listed(kind, some[self._middle[row]], np.array(self._settings.used(kind))) for kind, some in verdicts
-        )
+        of_kinds = (listed(kind, some[own], np.array(self._settings.used(kind))) for kind, some in verdicts)
         left_out = tuple(some for of_kind in of_kinds for some in of_kind)
-        return Flaws(int(np.isnan(self.field.gain[row]).sum()), 0, int(self._saturated[row]), left_out)
+        return Flaws(int(np.isnan(self._pixels.gain[own]).sum()), 0, saturated, left_out)
 
     def _runs(self, first: int, frames: np.ndarray) -> Iterator[tuple[slice, slice | np.ndarray]]:
         """Of projections whose lines are in the same places. Away from the edges, those need no copy."""

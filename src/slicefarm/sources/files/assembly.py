@@ -185,7 +185,9 @@ def assemble(
     elif looks_for_motion:
         recipe |= motion.settings(in_the_file[as_taken], turned_deg)
     notes += motion.notes
-    degrees = turned_deg if recipe.get(HELICAL, own.helical_rows_per_turn) else reading.degrees[as_taken]
+    degrees = reading.degrees[as_taken]
+    if recipe.get(HELICAL, own.helical_rows_per_turn):  # Its heights count from the stage's first place.
+        degrees, chosen = turned_deg, in_the_file[as_taken[:1]]
     blanks = [settings.position("flats", k) for k, flat in enumerate(frames["flats"]) if flat.is_blank()]
     is_blank = np.zeros(len(as_taken), bool)
     if len(reading.places) == len(present):

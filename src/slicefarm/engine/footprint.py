@@ -17,11 +17,11 @@ from slicefarm.model.helix import NAME as HELICAL
 from slicefarm.model.recipe import Origin
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import (
+    MOST_PASSES,
     SECTORS_FACTOR,
     as_summed,
     assumed_center,
     has_opposite_views,
-    in_order,
     in_sectors,
     is_corrected_late,
     late_flats,
@@ -84,7 +84,7 @@ class Footprint(NamedTuple):
         opening_bytes = held_angles * (4 * columns if settings.paganin or is_corrected else exposure_bytes)
         line_bytes, one_sum_bytes = (
             held_bytes + scratch_bytes,
-            max(sum_bytes(some, 1) + _more_for_sectors(some) for some in (settings, as_summed(settings))),
+            max(sum_bytes(some, 1) + _more_for_sectors(some, angles) for some in (settings, as_summed(settings))),
         )
         one_sum_bytes += settings.slice_bytes * bool(at_stage(settings.own_steps, "slice"))
         margins = min(2 * settings.margin_rows, (origin or settings).rows // settings.bin - 1)
@@ -120,7 +120,7 @@ def _most_angles(settings: ScanSettings, origin: Origin | None) -> int:
     return (helix.with_rise(min(rises, key=abs) / settings.bin) if rises else helix).longest_window
 
 
-def _more_for_sectors(settings: ScanSettings) -> int:
+def _more_for_sectors(settings: ScanSettings, angles: int) -> int:
     """Than a whole grid takes. Any row may still need one for the exact pass, so this is never negative."""
     if not (in_sectors(settings) and settings.knows_slice_columns):
         return 0
@@ -130,6 +130,6 @@ def _more_for_sectors(settings: ScanSettings) -> int:
     sheets = 2 if has_opposite_views(settings) and assumed_center(settings) is not None else 1
     if sheets == 2 and passes(settings) < 2.1:
         open_bytes = min(grid_bytes, grid_bytes / 3 + _OPEN_BYTES_A_COLUMN * side)
-    cut_bytes = grid_bytes / 10 if in_order(settings.chosen.angles_deg) else grid_bytes
+    cut_bytes = grid_bytes / 10 if passes(settings) <= MOST_PASSES else grid_bytes
     sheet_bytes = open_bytes + cut_bytes + SECTORS_FACTOR * settings.packed_slice_bytes
-    return max(0, int(sheets * sheet_bytes + 8 * kept * settings.angles) - grid_bytes)
+    return max(0, int(sheets * sheet_bytes + 8 * kept * angles) - grid_bytes)

@@ -76,6 +76,7 @@ class Speed(msgspec.Struct, frozen=True, array_like=True):
             late = _CORRECTING + (_WOBBLE if flats and settings.paganin else has_streaks * _STREAKS)
         late += settings.holds_sinograms + _SORTING * bool(settings.ring_method)
         of_steps = _samples_of(settings, "sinogram") + _samples_of(settings, "slice")
+        late *= settings.helix.seen_share if settings.helix else 1
         return ((side + late * settings.angles) * side + of_steps) / self.samples_per_s
 
     def whole_scan_s(self, settings: ScanSettings) -> float:

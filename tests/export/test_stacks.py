@@ -256,8 +256,9 @@ def test_a_helix_lies_at_its_first_slice(client, scanned, tmp_path):
     upper, lower = scanned(0, 40, stage_y_mm=0), scanned(20, 40, stage_y_mm=0.2)
     shifts = np.outer(ANGLES, [0, 12 / 360])  # They cancel the rise, and leave the helix's volume.
     helix = client.rerun(lower, f"{lower}-helix", Rerun(helical_rows_per_turn=-12, shifts_px=shifts)).name
-    first = client.recipe(helix).helical_first_row
-    assert first == 6 and offsets_of(client, Stack([upper, helix], as_given=True), tmp_path / "all.npy")[helix][0] == 26
+    assert client.recipe(helix).helical_first_row == 6
+    found = offsets_of(client, Stack([upper, helix]), tmp_path / "all.npy")
+    np.testing.assert_allclose(found[helix], (26, 0, 0), atol=0.2)
 
 
 def test_the_exported_frames_of_some_rows_keep_their_height(client, cluster_file, scanned, tmp_path):

@@ -14,7 +14,7 @@ from typing import Any
 
 import numpy as np
 from msgspec import UNSET
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from slicefarm.engine.flat_field import FlatField
 from slicefarm.engine.rounding import Rounded, rounded
@@ -65,7 +65,8 @@ def behind_the_seam(settings: ScanSettings) -> ScanSettings:
         tolerance=0 if at_stage(settings.own_steps, "slice") else tolerance,
         **done,
     )
-    return summed if isinstance(settings, AsIn11) else Corrected(**asdict(summed))
+    plain = {name: getattr(summed, name) for name in Corrected.__struct_fields__}  # Without a storey's place.
+    return summed if isinstance(settings, AsIn11) else Corrected(**plain)
 
 
 def _flats_for_noise(settings: ScanSettings) -> int:

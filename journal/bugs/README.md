@@ -27,6 +27,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [forecasts-left-open](admission/forecasts-left-open.md): Two forecasts that were left as they are
 - [forks-outgrow-the-container](admission/forks-outgrow-the-container.md): A worker's forks kept memory that the worker then took again
 - [full-stores-taken-for-a-slow-link](admission/full-stores-taken-for-a-slow-link.md): Full stores were taken for a slow link
+- [helix-costs](admission/helix-costs.md): A valid helix froze the leader, silenced workers and took all their memory
 - [hung-archive-blocks-late](admission/hung-archive-blocks-late.md): A re-run from an archive that hangs was called blocked only after 22 s
 - [kept-deadline-called-missed](admission/kept-deadline-called-missed.md): A kept deadline is called missed if the leader dies just after the last slice
 - [late-frame-deadlocks-the-workers](admission/late-frame-deadlocks-the-workers.md): One late frame of a series deadlocked the workers
@@ -270,6 +271,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [frames-without-flats-refused](engine/frames-without-flats-refused.md): A scan that never got its flats could not export its frames
 - [half-published-scan-never-ends-after-an-upgrade](engine/half-published-scan-never-ends-after-an-upgrade.md): A half published scan never ended after the engine's version changed
 - [held-scan-gets-old-flats](engine/held-scan-gets-old-flats.md): A held scan got old flats after 50 later scans
+- [helix-with-a-drift](engine/helix-with-a-drift.md): A helix's drift, sweeps and warnings
 - [jumps-were-summed](engine/jumps-were-summed.md): Partly blocked views and some runs of flats were summed
 - [late-rings-decide-otherwise](engine/late-rings-decide-otherwise.md): Late rings decided otherwise than the exact pass
 - [late-rings-ignore-filled-pixels](engine/late-rings-ignore-filled-pixels.md): Late ring removal drew an arc where a pixel had been filled

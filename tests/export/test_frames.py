@@ -49,13 +49,6 @@ def test_a_rerun_gives_its_own_rows_and_settings(finished, client, tmp_path):
     assert_reconstructs_as(tmp_path / "raw.h5", client, part)
 
 
-def test_some_slices_of_a_helix_give_whole_frames(finished, client, tmp_path):
-    scan = finished(rows=30, helical_rows_per_turn=8)
-    part = client.rerun(scan.name, f"{scan.name}-part", Rerun(row_range=(9, 21))).name
-    export_frames(client, part, tmp_path / "raw.h5")
-    assert_reconstructs_as(tmp_path / "raw.h5", client, scan.name)
-
-
 def test_frames_that_are_zeros_in_a_reruns_rows_alone_are_no_blanks_on_any_route(farm, client, tmp_path):
     farm.open(scan := random_scan(angles=90, angles_deg=list(range(0, 360, 4))))
     scan.frames["projections"][30:34, 4:8], scan.frames["projections"][50:53], scan.frames["flats"][1, 4:8] = 0, 0, 0

@@ -112,13 +112,12 @@ async def export_frames_async(
     settings = replace(
         settings, lost_frames=lost, notes=tuple(dict.fromkeys([*marks, *doubts, *settings.notes]))[:MAX_NOTES]
     )
-    first = 0 if settings.helix else recipe.first_slice * settings.bin  # Any slice of a helix passes over all rows.
-    if first:
+    if recipe.first_slice:
         with contextlib.suppress(Problem):  # The metadata may be full.
             settings = replace(settings, metadata=joined(settings.metadata, {FIRST_ROW: first_row_of(recipe)}))
     is_cut = bool(origin and settings.rows < origin.rows and not settings.keep_blanks)
     zeros_seen = _Zeros()
-    rows = slice(first, first + settings.rows)
+    rows = slice(first := recipe.first_slice * settings.bin, first + settings.rows)
     done = itertools.count(1)
     receipts: list[Receipt] = []
     with drafting(Path(out), request, Hdf5) as draft, ThreadPoolExecutor(1) as thread:

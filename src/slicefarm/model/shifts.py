@@ -28,8 +28,8 @@ class Shifts(tuple[tuple[float, float], ...]):
             is_near = math.hypot(*numbers) <= MOST_SHIFT  # A takeover loads many, so this is quick.
         except (TypeError, ValueError) as error:
             raise invalid(f"shifts_px must be two numbers for each projection: {error}.") from None
-        for shift in () if is_near else itertools.filterfalse(float(MOST_SHIFT).__ge__, map(abs, numbers)):
-            raise invalid(f"A shift in shifts_px has the size {shift}, but must be from {-MOST_SHIFT} to {MOST_SHIFT}.")
+        for shift in () if is_near else (shift for shift in numbers if not abs(shift) <= MOST_SHIFT):
+            raise invalid(f"A shift in shifts_px is {shift}, but must be from {-MOST_SHIFT} to {MOST_SHIFT}.")
         return cls(given)
 
     @functools.cached_property

@@ -94,18 +94,20 @@ async def test_a_task_of_a_helix_fetches_only_its_own_rows_of_the_projections_th
         assert 0 < (await client.cluster()).workers[0].fetched_bytes - before < before / 8
 
 
-@pytest.mark.parametrize("is_summed", [True, False])
+@pytest.mark.parametrize(("is_summed", "count"), [(True, 200), (False, 125), (False, 200)])
 @simulated()
-async def test_a_helix_has_previews_of_the_rows_that_have_come_into_view(is_summed):
+async def test_a_helix_has_previews_of_the_rows_that_have_come_into_view(is_summed, count):
+    """Row 8 leaves the view at projection 132. Until then a sketch stands in for sorting, and goes without it."""
     cluster, scan = await started(Layout(workers=2)), Helical()
     settings = scan.settings if is_summed else scan.settings.changed({"ring_method": "sorting"})
     async with cluster.client() as client:
         await client.open("g/helix", settings)
         for kind, frames in scan.frames.items():
-            for index, frame in enumerate(frames[:200]):
+            for index, frame in enumerate(frames[:count]):
                 await client.put_frame("g/helix", kind, index, frame)
         await asyncio.sleep(2)
         while not (preview := await client.preview("g/helix", 8)):
             await asyncio.sleep(0.5)
         with Threads(1) as threads:
-            assert error(preview.image, scan.volume(threads, range(8, 9))[0]) < 0.05
+            own = {"ring_method": "sorting"} if not is_summed and count > 132 else {}
+            assert error(preview.image, scan.volume(threads, range(8, 9), **own)[0]) < 0.05

@@ -22,6 +22,7 @@ describe it as it is.
 - [one-process](one-process.md): Threads in place of a store's helper processes, and what that cost.
 - [store-gate](store-gate.md): Giving turns before bodies cross, and never resending what only waits.
 - [slow-stores](slow-stores.md): Acknowledgements behind slow, unequal links.
+- [epochs](epochs.md): What proves a frame to a rebuild, and holding back senders until it has run.
 - [acquisitions](acquisitions.md): Binding a scan to one taking of its frames, in place of guessing from refusals.
 - [expiry-and-usage](expiry-and-usage.md): Ages that no wall clock can shorten, and sums that outlast a takeover.
 - [figures-0.11](figures-0.11.md): The raw runs of 0.11.0 on one machine, beside earlier releases.

@@ -11,6 +11,7 @@ import bisect
 import contextlib
 import math
 import secrets
+import time
 from pathlib import Path
 from typing import NoReturn
 
@@ -59,9 +60,9 @@ class Contents:
         token = secrets.token_hex(8)
         self.lineage = self.lineage.continued(token, self.last_stamp) if self.callers else Lineage(token)
 
-    def accept_loss(self) -> None:
+    def accept_loss(self, at: float) -> None:
         self.alarm = None
-        self.answer(Request(caller=ACCEPTER, floor=0, round=0, txn=Txn(put={LOSS_KEY: loss_record()})))
+        self.answer(Request(caller=ACCEPTER, floor=0, round=0, txn=Txn(put={LOSS_KEY: loss_record(at)})))
 
     def answer(self, request: Request) -> Reply | Problem:
         stamp, latest_round = self.callers.get(request.caller, (0, 0))
@@ -105,8 +106,8 @@ class Quorum:
         if not self.is_founded and (2 * copies > len(self.nodes) or len(self.members) == len(self.nodes)):
             self.is_founded, self.contents = True, self.contents if copies else Contents()
             self.contents.begin_generation()
-            if any(each.accepts_loss for each in self.members.values()):
-                self.contents.values[LOSS_KEY] = loss_record()
+            if accepted_at := max(each.accepted_at for each in self.members.values()):
+                self.contents.values[LOSS_KEY] = loss_record(accepted_at)
 
     def _leave(self, member: "Member") -> None:
         del self.members[member.node.name]
@@ -131,7 +132,7 @@ class Member:
     def __init__(self, quorum: Quorum, node: LedgerNode) -> None:
         self._quorum, self.node = quorum, node
         self.process: Process = kernel.process
-        self.has_copy, self.accepts_loss, self._folder = False, False, Path(node.data_dir)
+        self.has_copy, self.accepted_at, self._folder = False, 0.0, Path(node.data_dir)
         self._commits = Batcher[Request, Reply](self._commit)
 
     def hears(self, other: "Member") -> bool:
@@ -145,7 +146,7 @@ class Member:
     async def run(self) -> None:
         await asyncio.sleep(self._quorum.chance.uniform(*_JOINING_S))
         self.has_copy = await asyncio.to_thread((self._folder / COPY_FILE).exists)
-        self.accepts_loss = await asyncio.to_thread((self._folder / ACCEPT_LOSS_FILE).exists)
+        self.accepted_at = time.time() if await asyncio.to_thread((self._folder / ACCEPT_LOSS_FILE).exists) else 0
         self._quorum.join(self)
         await run_together(self._commits.run(), self._keep_folder())
 
@@ -157,8 +158,9 @@ class Member:
                     await asyncio.to_thread(write_file, self._folder / COPY_FILE, True)
                     self.has_copy = True
                 if self._quorum.serves(self) and self.has_copy and await asyncio.to_thread(accepted.exists):
-                    self._quorum.contents.accept_loss()
+                    self._quorum.contents.accept_loss(self.accepted_at)
                     await asyncio.to_thread(accepted.unlink)
+                    self.accepted_at = 0
             await asyncio.sleep(_HEED_EVERY_S if self.has_copy else _LOOK_AGAIN_S)
 
     async def status(self, is_fresh: bool = False) -> Status:

@@ -437,6 +437,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [going-back-unprepares-stalled-scans](recovery/going-back-unprepares-stalled-scans.md): After a return to 0.9.0, `rebuild` left out stalled scans
 - [one-bad-item-stops-rebuild](recovery/one-bad-item-stops-rebuild.md): One bad folder stopped `rebuild`, and a missing archive did not
 - [rebuild-cancels-a-complete-rerun](recovery/rebuild-cancels-a-complete-rerun.md): `rebuild` called a complete re-run cancelled
+- [rebuild-drops-frames-that-were-also-offered](recovery/rebuild-drops-frames-that-were-also-offered.md): `rebuild` dropped acknowledged frames that were also offered under another name, or none
 - [rebuild-fails-a-following-rerun](recovery/rebuild-fails-a-following-rerun.md): A rebuild failed the re-runs that followed a series
 - [rebuild-forgets-a-finish](recovery/rebuild-forgets-a-finish.md): A rebuild forgot that a series had been finished
 - [rebuild-forgets-a-request-to-archive](recovery/rebuild-forgets-a-request-to-archive.md): A rebuild forgot a pending `archive`, and health named scans that were back
@@ -446,7 +447,9 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [rebuild-invents-volumes](recovery/rebuild-invents-volumes.md): `rebuild` gave a series frames and volumes that it never had
 - [rebuild-misses-a-deleted-scan](recovery/rebuild-misses-a-deleted-scan.md): `rebuild` missed a scan that was deleted meanwhile
 - [rebuild-misses-details](recovery/rebuild-misses-details.md): Six lesser faults of `rebuild`
+- [rebuild-mixes-in-a-retake](recovery/rebuild-mixes-in-a-retake.md): `rebuild` recorded a retake's frames
 - [rebuild-stops-at-bad-sector](recovery/rebuild-stops-at-bad-sector.md): Rebuilding an index stopped at the pack's first bad sector
+- [rebuild-undoes-finish-after-a-handover](recovery/rebuild-undoes-finish-after-a-handover.md): `rebuild` undid the `finish` of a series that was handed over
 - [rebuilt-scan-holds-up-a-dead-stores-drain](recovery/rebuilt-scan-holds-up-a-dead-stores-drain.md): A dead store could not leave once a rebuilt scan had been archived or deleted
 - [rebuilt-series-not-yet-archived](recovery/rebuilt-series-not-yet-archived.md): An archived series was "asked" again just after a rebuild
 - [recipe-of-an-upgraded-scan-lacks-its-guess](recovery/recipe-of-an-upgraded-scan-lacks-its-guess.md): The recipe of an upgraded scan lacked its guess
@@ -464,6 +467,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [results-did-not-name-their-angles](recovery/results-did-not-name-their-angles.md): A result did not name its angles, nor a centre its frames
 - [rival-hides-a-frame](recovery/rival-hides-a-frame.md): An unanswered rival hid an acknowledged frame from `rebuild`
 - [running-at-backup-archived-since](recovery/running-at-backup-archived-since.md): A scan that was running in the ledger's backup was called lost, though the archive had all of it
+- [slow-clock-at-a-restore](recovery/slow-clock-at-a-restore.md): A slow clock at a restore erased frames, and renumbered publications
 - [slow-disks-skip-receipts-and-marks](recovery/slow-disks-skip-receipts-and-marks.md): A slow disk made a node skip its receipts and its mark
 - [trial-calls-joined-nodes](recovery/trial-calls-joined-nodes.md): A trial called the nodes that had joined its original
 - [trial-copy-takes-the-originals-ports](recovery/trial-copy-takes-the-originals-ports.md): A trial copy of a folder took its original's ports
@@ -472,6 +476,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [upgrade-leaves-angles-unsaved](recovery/upgrade-leaves-angles-unsaved.md): After an upgrade, `rebuild` left out projections with measured angles
 - [upgrade-mixes-two-engines](recovery/upgrade-mixes-two-engines.md): An upgrade mixed two engines, failed scans, or halved their workers
 - [upgrade-rewrites-who-made-a-scan](recovery/upgrade-rewrites-who-made-a-scan.md): After an upgrade, every recipe named the new release
+- [work-before-the-rebuild-loses-data](recovery/work-before-the-rebuild-loses-data.md): Work between a restore and `rebuild` lost frames, or whole scans
 
 ## Series and re-runs
 

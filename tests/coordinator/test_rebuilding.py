@@ -172,11 +172,11 @@ async def test_a_scan_that_is_deleted_during_a_rebuild_is_not_missed(monkeypatch
 
 
 @pytest.mark.parametrize("angle_deg", [None, 0.5])
-async def test_a_stalled_scans_frames_are_described_on_the_stores_until_the_upgrade_is_final(angle_deg):
+async def test_a_scans_new_frames_are_listed_as_winners_each_time_that_it_stalls(angle_deg):
     stage, listings = Stage(), {HOLDERS[0]: Listing(set(), set(), "")}
     scan = stage.accept("g/a", replace(settings(), measured_angles=bool(angle_deg)))
     term = AsyncMock(farm=stage.farm)
-    for version, index, sidecars in (6, 0, 1), (7, 0, 1), (7, 1, 2), (8, 2, 3), (8, 3, 3):
+    for version, index, sidecars in (6, 0, 1), (7, 0, 1), (7, 1, 2), (8, 2, 3), (8, 3, 4), (8, 3, 4):
         scan.take_new({f"projections/{index}": Record("f" * 32, HOLDERS, angle_deg=angle_deg)})
         stage.farm.upkeep.scan_halted(scan)
         term.stores.handshake.version = version
@@ -199,10 +199,10 @@ async def test_each_leader_prepares_a_stalled_scan_anew_while_an_earlier_release
         assert term.farm.planner.has_work(scan.name, (await term.entry(scan.name)).header) == (version < 8)
 
 
-async def test_the_angles_of_a_scan_that_never_stalls_go_to_the_stores_once_the_upgrade_is_final():
+async def test_the_angles_of_a_scan_that_never_stalls_go_to_the_stores_until_the_upgrade_is_final():
     stage, listings = Stage(), {HOLDERS[0]: Listing(set(), set(), "")}
     scan, term = stage.accept("g/a", replace(settings(), measured_angles=True)), AsyncMock(farm=stage.farm)
-    for index, (version, sidecars) in enumerate([(7, 0), (8, 1), (8, 1)]):
+    for index, (version, sidecars) in enumerate([(7, 1), (8, 2), (8, 2)]):
         scan.take_new({f"projections/{index}": Record("f" * 32, HOLDERS, angle_deg=0.5)})
         term.stores.handshake.version = version
         await declare(term, scan, listings)

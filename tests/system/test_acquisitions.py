@@ -75,7 +75,7 @@ def test_a_scan_that_was_handed_over_comes_back_with_both_senders_frames(tmp_pat
         farm.check(scan)
 
 
-def test_a_rebuild_adds_nothing_to_a_scan_that_another_has_bound_since_the_restore(tmp_path):
+def test_no_other_acquisition_can_bind_a_scan_between_a_restore_and_the_rebuild(tmp_path):
     with running(folder := tmp_path / "farm", coordinators=1) as farm:
         farm.open(scan := random_scan())
         others = ingest_of(farm, scan)
@@ -85,9 +85,12 @@ def test_a_rebuild_adds_nothing_to_a_scan_that_another_has_bound_since_the_resto
     with running(folder, coordinators=1) as farm:
         bare = ingest_of(farm, scan, "?dry_run=true")
         urls = [url + others[0][others[0].index("/acquisitions/") :] for url in bare]
-        assert offer(farm, scan, urls, *scan.slots[-1], take=1).status_code == 201
-        assert "another acquisition" in str(rebuild(farm)["left"])
-        assert farm.status(scan)["saved_frames"] == 1
+        for url in (urls[0], bare[1]):
+            reply = farm.http.put(f"{url}{scan_path(scan.name)}/flats/0", scan.frames["flats"][1].tobytes())
+            assert problem_code(reply, 503) == "awaits_rebuild"
+        assert rebuild(farm)["left"] == {}
+        assert problem_code(offer(farm, scan, urls, *scan.slots[-1], take=1), 409) == "conflict"
+        assert farm.status(scan)["saved_frames"] == 9
 
 
 def test_a_series_and_an_ended_scan_come_back_with_their_acquisition(tmp_path):
@@ -126,16 +129,19 @@ async def handed_over(rig, first, heir, is_series):
 
 @pytest.mark.parametrize("is_series", [False, True])
 @simulated()
-async def test_a_rebuild_adds_no_successors_frames_to_those_that_the_earlier_sender_has_sent_since_a_restore(is_series):
+async def test_the_earlier_sender_stays_shut_out_after_a_restore_from_before_the_handover(is_series):
     async with (rig := Rig(Layout(workers=1))).running(History()), rig.client() as first, rig.client() as heir:
         backup = await handed_over(rig, first, heir, is_series)
         await send(heir, OWN, range(12, 15))
         lose_the_ledger(rig, backup, has_power=True)
         rig.start()
-        await send(first, OTHERS, [20])
-        assert "another acquisition" in str((await heir.rebuild()).left)
+        sending = asyncio.create_task(send(first, OTHERS, [20]))
+        await asyncio.sleep(10)
+        assert not (await heir.rebuild()).left
+        with pytest.raises(Problem, match="another"):
+            await sending
         status = await heir.status("g/a")
-        assert (status.saved_frames, status.acquisition) == (2, "first")
+        assert (status.saved_frames, status.acquisition) == (16, successor("first", "heir"))
 
 
 @pytest.mark.parametrize("is_series", [False, True])

@@ -148,7 +148,7 @@ def test_reruns_that_followed_their_series_at_the_backup_go_on_with_the_later_fr
 
 
 @pytest.mark.parametrize("is_rebuilt_between", [False, True])
-def test_an_end_that_a_series_has_gone_past_does_not_return_with_a_second_loss(tmp_path, is_rebuilt_between):
+def test_a_series_cannot_go_past_the_end_that_it_got_after_the_backup(tmp_path, is_rebuilt_between):
     series = many.random_series(40)
     with running(folder := tmp_path / "farm", coordinators=1) as farm:
         many.begin(farm, series)
@@ -161,14 +161,13 @@ def test_an_end_that_a_series_has_gone_past_does_not_return_with_a_second_loss(t
     lose_ledger(folder, backup)
     with running(folder, coordinators=1) as farm:
         farm.ingest = farm.declare(series).json()["ingest"]
-        many.send(farm, series, range(12, 30))
-        eventually(lambda: has_projection(farm, series, 29))
+        assert problem_code(many.put(farm, series, range(12, 30)), 409) == "finished"
         if is_rebuilt_between:
             succeeds("rebuild", "--cluster", farm.file)
-        farm.check(many.volume(series, 1))
         at_rest(farm)
 
     lose_ledger(folder, None)
     with running(folder, coordinators=1) as farm:
         succeeds("rebuild", "--cluster", farm.file)
-        assert all(has_projection(farm, series, index) for index in range(1, 30))
+        assert all(has_projection(farm, series, index) for index in range(1, 12))
+        assert farm.status(series)["projections"] == 12

@@ -129,7 +129,7 @@ def test_what_was_listed_while_no_store_could_write_is_saved_once_one_can(tmp_pa
     assert listed_after_a_rebuild(folder, series) == before
 
 
-def test_slices_that_were_listed_are_not_published_again_for_other_frames(tmp_path):
+def test_slices_that_were_listed_keep_their_frames_although_others_are_sent_before_the_rebuild(tmp_path):
     series = many.random_series(12)
     with running(folder := tmp_path / "farm", coordinators=1) as farm:
         many.begin(farm, series)
@@ -137,13 +137,14 @@ def test_slices_that_were_listed_are_not_published_again_for_other_frames(tmp_pa
         farm.wait(series, "stalled")
         succeeds("backup", "--config", folder / "config.toml", "--out", backup := tmp_path / "backup")
         many.send(farm, series, range(6, 12))
-        listed(farm, series, [0])
+        before = listed(farm, series, [0])
     lose_ledger(folder, backup)
     with running(folder, coordinators=1) as farm:
         farm.ingest = farm.declare(series).json()["ingest"]
-        series.frames["projections"][6:] += 50
-        many.send(farm, series, range(6, 12))
+        other = (series.frames["projections"][6] + 50).tobytes()
+        assert farm.put(series, "projections", 6, other).status_code == 409
         rebuild(farm)
+        assert listed(farm, series, [0]) == before
         farm.check(many.volume(series, 0))
 
 

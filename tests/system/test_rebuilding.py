@@ -307,6 +307,7 @@ def test_of_two_scans_that_the_backup_caught_only_the_one_that_has_ended_waits_f
     lose_ledger(folder, backup)
     with running(folder, coordinators=1) as farm:
         farm.run(random_scan("g/new"))
+        farm.ingest = farm.declare(unfinished).json()["ingest"]
         farm.send(unfinished, unfinished.slots)
         farm.check(unfinished)
         assert farm.get(path).json()["publications"] == []

@@ -32,6 +32,8 @@ from slicefarm.coordinator.term import IsolatedError, Term
 from slicefarm.coordinator.upkeep.callbacks import keep_asking_for_archive, keep_calling_back
 from slicefarm.coordinator.upkeep.caretaker import Caretaker
 from slicefarm.coordinator.upkeep.clearing import keep_clearing
+from slicefarm.coordinator.upkeep.declarer import keep_listing_winners
+from slicefarm.coordinator.upkeep.holding import keep_to_the_epoch
 from slicefarm.coordinator.upkeep.publications import keep_saving_unlisted
 from slicefarm.coordinator.upkeep.revocations import note_revoked
 from slicefarm.ledger.client import Ledger, open_ledger
@@ -225,6 +227,8 @@ class _Coordinator:
                 term.keep_looking_up_kept_scans(),
                 caretaker.run(),
                 keep_clearing(term),
+                keep_to_the_epoch(term),
+                keep_listing_winners(term),
                 keep_saving_unlisted(term),
                 keep_recorded(self._ledger, handshake_of(self._session), use_version),
                 keep_one_for_each(members, members.keys, functools.partial(keep_calling_back, farm, stores)),

@@ -171,6 +171,8 @@ class DiskReport(msgspec.Struct, frozen=True):
     """So many of the `voters`, or more, have the write after this copy's last, if it was acknowledged."""
     is_slow: bool | None = None
     """Its syncs take so long that it should not found a cluster. 0.9.0 does not say."""
+    accepted_at: float = 0
+    """When its `ACCEPT_LOSS_FILE` was made. Releases up to 0.11.0 do not say."""
 
 
 class Seat(msgspec.Struct, frozen=True):
@@ -235,8 +237,9 @@ def key_range(prefix: bytes) -> tuple[bytes, bytes]:
     return prefix, prefix + b"\xff"
 
 
-def loss_record() -> bytes:
-    return msgspec.msgpack.encode(time.time())
+def loss_record(accepted_at: float = 0) -> bytes:
+    """An etcd ledger writes it at its founding, and again once it runs. Another value would begin another epoch."""
+    return msgspec.msgpack.encode(accepted_at or time.time())
 
 
 def rolled_back(finder: str) -> Problem:

@@ -26,7 +26,7 @@ class Label(msgspec.Struct, frozen=True):
         """Without what changes after the scan's end, or follows from its records."""
         lasting = replace(self.header, order=0, size_bytes=0, archive=None, archived_twice=False, is_labelled=True)
         lasting = replace(lasting, manifest=None, summary=None, layout=None, contents={}, gaps=None)
-        lasting = replace(lasting, token=None, kept=False, ended_s=0, epoch=0)
+        lasting = replace(lasting, token=None, kept=False, ended_s=0, epoch=0, listed_frames=0)
         return {_KEY: msgspec.msgpack.encode(replace(self, header=lasting))}
 
 
@@ -49,11 +49,17 @@ class Rebuilt(msgspec.Struct):
     left: dict[str, str] = {}
     """By id, why a folder stays unknown. By name, why a node stays out."""
     lacking: list[str] = []
-    """Those in `left` that could not be read or are not whole, so that a scan which had ended may still be missing."""
+    """Those in `left` that could not be read or are not whole, so that a scan or its frames may still be missing."""
+    doubted: list[str] = []
+    """Those in `lacking` that no further run can settle. Their frames stay on the stores until their scan ends."""
     rejoined: list[str] = []
     """Stores that had left as far as the ledger knew, and were taken back because they hold data."""
     renamed: dict[str, str] = {}
-    """Unfinished scans that are back under these names, since other scans have taken those that they had."""
+    """Scans that are back under these names, since other scans have taken those that they had."""
+
+    def doubt(self, item: str, why: str) -> None:
+        self.left[item] = why
+        self.doubted.append(item)
 
     def lack(self, item: str, why: str) -> None:
         if item not in self.lacking:

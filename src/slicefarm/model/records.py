@@ -143,6 +143,8 @@ class Header(msgspec.Struct, frozen=True):
     """Its manifest has a `Label`. It means nothing while there is no manifest."""
     is_prepared: bool = False
     """Its sidecars lack nothing that the releases before cluster version 8 left out."""
+    listed_frames: int = 0
+    """Its saved frames when they were last all listed as winners on the stores."""
     deleted_at: LedgerMoment | None = None
     """Releases up to 0.8.0 noted none."""
     software: str = ""

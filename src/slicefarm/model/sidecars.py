@@ -2,7 +2,7 @@
 
 declaration.N   the scan's `Declaration`. The one with the highest number holds
 angles.N        the records of frames with measured angles, which are saved with those frames
-winners.N       the records of frames that have met a rival, or may have no receipt or no angle on the stores
+winners.N       the records of frames that have met a rival, or whose receipts may go, or that may have no angle
 offers.N        frames of an acquisition that their store did not yet know to be the scan's: see `Offer`
 listed.N        publications that readers have been told of
 archiving.N     says that the scan is to be archived. It alone stays beside a manifest
@@ -15,6 +15,7 @@ from typing import Literal, get_args
 import msgspec
 import xxhash
 
+from slicefarm.model.acquisitions import is_successor
 from slicefarm.model.recipe import CenterSearch
 from slicefarm.model.records import Header, Record
 from slicefarm.model.report import RowCheck
@@ -22,7 +23,9 @@ from slicefarm.model.scan import FrameKind, ScanSettings
 
 SidecarKind = Literal["declaration", "angles", "winners", "offers", "listed", "archiving"]
 SIDECAR_KINDS: tuple[SidecarKind, ...] = get_args(SidecarKind)
-RECEIPT_BYTES = 8
+RECEIPT_BYTES, LEAST_KEPT_RECEIPTS = 8, 1 << 19
+SOME_ARE_DROPPED = b"dropped"
+"""A store finds this among its receipts if it may no longer have them all."""
 
 
 class Declaration(msgspec.Struct, frozen=True):
@@ -60,10 +63,10 @@ class Declaration(msgspec.Struct, frozen=True):
 
     @property
     def least_number(self) -> int:
-        is_renamed = self.name.endswith(self.header.id)
-        return sum(
-            map(bool, (self.search, self.end is not None, self.checks, is_renamed, self.is_mixed, self.acquisition))
-        )
+        """It counts all that is ever added to a declaration, so a later one wins even if its writer read no other."""
+        is_renamed, was_handed_over = self.name.endswith(self.header.id), is_successor(self.acquisition or "")
+        facts = self.search, self.end is not None, self.checks, is_renamed, self.is_mixed, self.acquisition
+        return sum(map(bool, facts)) + was_handed_over
 
 
 class Offer(msgspec.Struct, frozen=True):

@@ -45,7 +45,7 @@ async def hear_worker(term: Term, report: WorkerReport) -> object:
 async def hear_results(term: Term, results: list[Result]) -> list[int]:
     """Returns the places of those that must be told again later. A 503 for all would hold up the worker's others.
 
-    Each other row is then published, by this result or an earlier one, or no longer wanted.
+    Each other row is then published, by this result or an earlier one, or not wanted just now.
     """
     farm, put_off, places = term.farm, list[int](), range(0)
     for batch in (list(batch) for _, batch in itertools.groupby(results, Result.batch)):
@@ -53,6 +53,8 @@ async def hear_results(term: Term, results: list[Result]) -> list[int]:
         if scan := farm.catalog.computed(batch[0].scan_id):
             if not scan.header.ended:
                 await term.look_for_frames(scan)  # The worker may have heard of frames from an earlier leader.
+                if scan.settings.center is None or farm.staffing.may_have_ended(scan.queued):
+                    continue  # Its worker has outlived a restore. It returns them again once they are asked for.
             if farm.publishing.must_put_off(scan, *batch):
                 put_off += places
                 continue

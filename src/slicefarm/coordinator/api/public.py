@@ -36,10 +36,10 @@ from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.coordinator.upkeep.archive_claim import begin_archive
 from slicefarm.coordinator.upkeep.eraser import confirm_deletions, delete
 from slicefarm.coordinator.upkeep.publications import make_lasting
-from slicefarm.coordinator.upkeep.rebuilder import catch_up, rebuild
+from slicefarm.coordinator.upkeep.rebuilder import catch_up, catch_up_to_send, rebuild
 from slicefarm.model.acquisitions import Opening, prefix_of
 from slicefarm.model.api import Publications, ScanStatus
-from slicefarm.model.errors import Problem, invalid, unknown_scan
+from slicefarm.model.errors import Problem, invalid, unavailable, unknown_scan
 from slicefarm.model.health import Retirement
 from slicefarm.model.old_formats import (
     has_stale_summary,
@@ -128,8 +128,7 @@ async def _open_scan(
         raise _name_taken(name)
     elif not dry_run:  # A sender that resumes asks for the status next.
         await term.look_for_frames(scan)
-        if scan.header.binds and not scan.acquisition:  # A restored ledger must not let another bind it.
-            await catch_up(term, scan)
+        await catch_up_to_send(term, scan)
     entry = farm.catalog.entry(name)
     accepted = farm.placing.ingest(farm.catalog.in_memory(entry.header.id) if entry else None)
     if entry and entry.header.binds and not dry_run:
@@ -187,6 +186,7 @@ async def _accept_rerun(
     """False if another request has taken the name meanwhile."""
     lender = await _lender(term, request, asked.flats_from) if asked.flats_from not in (None, source.name) else None
     for each in (sources := [source, lender] if lender else [source]):
+        await catch_up_to_send(term, each)  # It would do without the frames that a restored ledger lacks.
         await term.look_for_frames(each)
     if isinstance(source, Series) and asked.incomplete:
         require_version(term, PARTS_OF_SERIES, "An incomplete re-run of a series")
@@ -197,6 +197,8 @@ async def _accept_rerun(
     new = not await term.entry(name)
     for each in sources:
         term.farm.catalog.header(each.name)  # It may have been deleted meanwhile.
+        if term.farm.catalog.in_memory(each.id) is not each:
+            raise unavailable(f"A rebuild has just brought back more of {each.name!r}.")
     if new:
         term.farm.accepting.rerun_requested(
             name, source, asked, secrets.token_hex(8), time.time(), lender, centered, earlier_volumes, token_of(request)

@@ -36,6 +36,7 @@ from slicefarm.coordinator.core.writes import FORMAT_MARK, Run, Write
 from slicefarm.model.accounts import Used
 from slicefarm.model.api import Absent
 from slicefarm.model.changes import PLACES_KEY, Changes, Nodes
+from slicefarm.model.errors import unavailable
 from slicefarm.model.moments import LedgerMoment
 from slicefarm.model.old_formats import (
     forgotten_in_one_key,
@@ -229,10 +230,14 @@ class Catalog(CatalogView):
 
     def keep(self, entry: Entry, kept: bool) -> None:
         """As for a deletion, the scan need not be in memory, nor its manifest in reach."""
-        if scan := self.in_memory((before := self.header(entry.name)).id):
-            self.change_header(scan, kept=kept, epoch=self.service.epoch)
+        is_behind = self.indexes.may_lack_records(before := self.header(entry.name)) and not before.ended
+        if is_behind and not kept:
+            raise unavailable("The ledger has been restored, so this scan is kept until `slicefarm rebuild` has run.")
+        epoch = before.epoch if is_behind else self.service.epoch  # It also says that the scan awaits the rebuild.
+        if scan := self.in_memory(before.id):
+            self.change_header(scan, kept=kept, epoch=epoch)
         else:
-            entry.header = replace(before, kept=kept, epoch=self.service.epoch)
+            entry.header = replace(before, kept=kept, epoch=epoch)
             self.writes.append(Write(*self.indexes.change(entry.name, before, entry.header), [entry]))
 
     def change_header(self, scan: Stored, **fields: object) -> None:

@@ -6,6 +6,7 @@ from typing import TypeVar
 
 import msgspec
 
+from slicefarm.model.epochs import Epoch
 from slicefarm.model.events import (
     Event,
     EventKind,
@@ -15,16 +16,13 @@ from slicefarm.model.events import (
     kept_pages,
     outdated_by,
     page_prefix,
-    seq_at_loss,
 )
 from slicefarm.model.records import (
     ACTIVE_PREFIX,
     ENDED_PREFIX,
     HEADERS_PREFIX,
-    LOSS_KEY,
     NAMES_PREFIX,
     NUMBERS_A_PAGE,
-    REBUILT_KEY,
     STALLED_PREFIX,
     TOTALS_PREFIX,
     Header,
@@ -48,13 +46,15 @@ class Indexes:
         }
         """By group."""
         self._last_event = max((totals.last_event for totals in self.totals.values()), default=0)
-        self.feed_start = seq_at_loss(msgspec.msgpack.decode(values[LOSS_KEY])) if LOSS_KEY in values else 0
-        """Its events come after this number."""
-        self.is_rebuilt = values.get(REBUILT_KEY) == msgspec.msgpack.encode(self.feed_start)
+        self.feed_start, self.is_rebuilt = Epoch.found_in(values)
+        """Its events come after the epoch's number."""
+
+    @property
+    def epoch(self) -> Epoch:
+        return Epoch(self.feed_start, self.is_rebuilt)
 
     def may_lack_records(self, header: Header) -> bool:
-        """That scan is from before a restore, and no rebuild has looked for what the stores got after the backup."""
-        return seq_at_loss(header.accepted_at or 0) < self.feed_start and not self.is_rebuilt
+        return self.epoch.may_lack_records(header)
 
     def change(
         self, name: str, before: Header | None, after: Header, kind: EventKind | None = None

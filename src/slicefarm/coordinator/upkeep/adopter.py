@@ -16,6 +16,7 @@ from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import unavailable
 from slicefarm.model.labels import Label, Rebuilt
 from slicefarm.model.records import STALLED_PREFIX, Record
+from slicefarm.model.scan import name_if_taken
 from slicefarm.model.segments import Kind, inner_id, segment_name
 
 
@@ -42,12 +43,12 @@ class Adopter:
 
     async def adopt(self, found: Found, series: Series | None = None) -> None:
         """A segment needs its `series`."""
-        scan_id, left = found.label.header.id, self._progress.left
-        name = segment_name(series.name, scan_id) if series else found.label.name  # A series may be back under another.
+        scan_id = found.label.header.id
+        name = segment_name(series.name, scan_id) if series else await self._name_for(found.label)
         known = rival = None
         if entry := await self._term.entry(name):
             if entry.header.id != scan_id or entry.header.phase == "deleted":
-                left[scan_id] = f"Another scan has taken its name, {name!r}, or it has just been deleted."
+                self._progress.lack(scan_id, f"Another scan has taken its name, {name!r}, or it has just been deleted.")
                 return
             await self._term.look_for_frames(known := await self._term.scan(name))
             if not (series and isinstance(known, Segment) and series.is_ahead_of(known)):
@@ -57,7 +58,7 @@ class Adopter:
         scan = await self.read(found)
         scan.name = name
         if rival and (await self._has_other_projections(rival, scan) or not _is_beginning(rival, scan)):
-            left[scan_id] = f"{name!r} has gone on since the ledger was restored."
+            self._progress.doubt(scan_id, f"{name!r} has gone on since the ledger was restored.")
             return
         if any(each and each.header.phase == "deleted" for each in (known, series)):
             return
@@ -66,8 +67,17 @@ class Adopter:
             self._farm.segments.changed(series, scan)
         if series and series.header.archive:
             self._farm.upkeep.archiving_requested(scan)
+        if not series and name != found.label.name:
+            self._farm.upkeep.scan_renamed(scan)
+            self._progress.renamed[name] = found.label.name
         await self._term.settle()
         self._progress.returned += not series
+
+    async def _name_for(self, label: Label) -> str:
+        """A group that found its scan gone may have taken the name again."""
+        for name in await self._term.history.named([label.header.id]):
+            return name
+        return name_if_taken(label.name, label.header.id) if await self._term.entry(label.name) else label.name
 
     async def wind_up(self, series: Series) -> None:
         """Once its segments have had their turns. Raises a 503 if it lacks any."""

@@ -15,29 +15,35 @@ from typing import NamedTuple
 
 from slicefarm.blobs.protocol import Listing
 from slicefarm.blobs.sidecars import read_sidecar
-from slicefarm.coordinator.broadcast import Broadcast
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.repair import sound_copies
 from slicefarm.coordinator.term import Term
+from slicefarm.coordinator.upkeep.canvass import ask_all
 from slicefarm.model.acquisitions import QUERY, bound_name, is_successor, later, latest
 from slicefarm.model.errors import unavailable
-from slicefarm.model.records import ScanKeys, blob_name
+from slicefarm.model.records import ScanKeys
 from slicefarm.model.scan import FrameKind
 from slicefarm.model.segments import Door, frame_home
 from slicefarm.model.sidecars import Declaration, Offer, binding_receipt, receipt_of
 
 
 class Binding(NamedTuple):
-    strays: Collection[str] = ()
-    """The blobs that must get no record, since they are another acquisition's."""
+    name: str | None = None
+    of_others: Collection[bytes] = ()
+    """The receipts that the frames would have which only other acquisitions have offered."""
     inherited: Mapping[str, list[range]] | None = None
     """If the scan was handed over: by kind, the frames that it had by then."""
     of_successor: Collection[bytes] = ()
     """The receipts that the frames of its offers would have."""
 
-    def may_be_shut_out(self, slot: str, receipt: bytes) -> bool:
-        """Whether this frame may be the earlier sender's, from after the handover."""
+    def may_be_refused(self, slot: str, receipt: bytes) -> bool:
+        """Whether this frame may be another acquisition's, or the earlier sender's from after the handover.
+
+        The same pixels may have been acknowledged too, with no offer. So it takes a receipt or a winner to tell.
+        """
+        if receipt in self.of_others:
+            return True
         if self.inherited is None or receipt in self.of_successor:
             return False
         kind, _, index = slot.partition("/")
@@ -53,9 +59,9 @@ async def bind_again(
         for folder, listings in folders.items()
         for blob, holders in sound_copies(listings, "offers").items()
     ]
-    keys, receipts = ScanKeys(scan.id), await _find_receipts(term, scan, offers)
+    keys, offered = ScanKeys(scan.id), {offer.acquisition for offer in offers}
+    receipts = await find_receipts(term, {binding_receipt(scan.id, name) for name in offered})
     in_ledger = (await term.ledger.transact(read=[keys.acquisition])).values.get(keys.acquisition)
-    offered = {offer.acquisition for offer in offers}
     had_frames = {name for name in offered if binding_receipt(scan.id, name) in receipts}
     had_frames.update(filter(None, [declaration.acquisition if declaration else None, bound_name(in_ledger or b"")]))
     # A sender learns a successor's name only once the scan is handed over.
@@ -85,10 +91,10 @@ async def bind_again(
     term.farm.frames.bound(scan, name)
     own = _receipts_of(scan, [offer for offer in offers if later(offer.acquisition, name) == name])
     # Two acquisitions may have the same flats and darks.
-    strays = {blob for it, blob in _receipts_of(scan, offers).items() if it not in own and it not in receipts}
+    others = _receipts_of(scan, offers) - own
     if not (name and is_successor(name)):
-        return Binding(strays)
-    return Binding(strays, inherited, _receipts_of(scan, [offer for offer in offers if offer.acquisition == name]))
+        return Binding(name, others)
+    return Binding(name, others, inherited, _receipts_of(scan, [it for it in offers if it.acquisition == name]))
 
 
 async def saved_runs(term: Term, scan: Stored) -> dict[FrameKind, list[tuple[int, int]]]:
@@ -104,19 +110,18 @@ async def saved_runs(term: Term, scan: Stored) -> dict[FrameKind, list[tuple[int
     return runs
 
 
-async def _find_receipts(term: Term, scan: Stored, offers: Collection[Offer]) -> set[bytes]:
-    sought = {binding_receipt(scan.id, offer.acquisition) for offer in offers}.union(_receipts_of(scan, offers))
+async def find_receipts(term: Term, sought: set[bytes]) -> set[bytes]:
     if not sought:
         return set()
-    found, _ = await Broadcast(term.farm.fleet).ask("find receipts", lambda it: term.stores.find_receipts(it, sought))
+    found = await ask_all(term, lambda store: term.stores.find_receipts(store, sought))
     return set[bytes]().union(*found.values())
 
 
-def _receipts_of(scan: Stored, offers: Collection[Offer]) -> dict[bytes, str]:
-    """Those that their frames would have, with the blobs."""
+def _receipts_of(scan: Stored, offers: Collection[Offer]) -> set[bytes]:
+    """Those that their frames would have."""
 
     def home(slot: str) -> str:
         return frame_home(scan.id, slot) if scan.header.is_series else scan.id
 
     frames = (each for offer in offers for each in offer.frames.items())
-    return {receipt_of(home(slot), slot, it.digest, it.angle_deg): blob_name(slot, it.digest) for slot, it in frames}
+    return {receipt_of(home(slot), slot, it.digest, it.angle_deg) for slot, it in frames}

@@ -1,12 +1,16 @@
 """Keeps what the stores know of a scan that has not ended up to date. They write its first declaration themselves.
 
+Receipts do not last. So frames are listed as winners when their scan stalls or has run for long, and when they move.
+
 Release 0.9.0 writes no sidecars and repairs none, and 0.10.0 leaves some out. So until the upgrade is final, only the
 leader that has prepared a scan for `rebuild` counts on that.
 """
 
+import asyncio
 import contextlib
 from collections import Counter
 from collections.abc import Mapping
+from typing import NoReturn
 from weakref import WeakKeyDictionary, WeakSet
 
 from msgspec.structs import replace
@@ -23,12 +27,15 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.records import Record
 from slicefarm.model.scan import FRAME_KINDS
 from slicefarm.model.segments import is_inner, outer_id
-from slicefarm.model.sidecars import Declaration, takes_frames
+from slicefarm.model.sidecars import LEAST_KEPT_RECEIPTS, Declaration, takes_frames
 from slicefarm.model.versions import SIDECARS
 from slicefarm.net.hedging import Hedger
 
 _declared = WeakKeyDictionary[Series, object]()
-_publications_owed = WeakSet[Stored]()
+_publications_owed, _receipts_ageing = WeakSet[Stored](), WeakSet[Stored]()
+_listed = WeakKeyDictionary[Stored, set[str]]()
+"""The slots that this leader has put into lists of winners."""
+_COUNT_EVERY_S, _ROUNDS_A_RECEIPT_LASTS = 1.0, 3
 
 
 async def declare(term: Term, scan: Stored, listings: Mapping[str, Listing]) -> None:
@@ -41,7 +48,8 @@ async def declare(term: Term, scan: Stored, listings: Mapping[str, Listing]) -> 
     is_unprepared = takes_frames(header) and not header.is_prepared
     if is_unprepared and not (is_final and header.software):
         _owe_publications(term, scan)
-    is_due = is_unprepared and (header.phase == "stalled" or (is_final and scan.declared.measured_angles))
+    may_lack_angles = is_unprepared and scan.declared.measured_angles
+    is_due = takes_frames(header) and (header.phase == "stalled" or may_lack_angles or scan in _receipts_ageing)
     term.farm.findings.prepared.discard(scan.id)
     if _is_worth_declaring(scan) and not is_inner(scan.id):
         latest = latest_declaration(sound_copies(listings, "declaration"))
@@ -54,14 +62,35 @@ async def declare(term: Term, scan: Stored, listings: Mapping[str, Listing]) -> 
                 lacking.append(pack_declaration(plain))
         except Problem:  # The repairs of frames must not wait for it.
             is_due = False
-    if is_due and (frames := _frames_among(scan.records)):
+    saved_frames, unlisted = scan.saved_frames, set[str]()
+    if is_due and (is_unprepared or header.listed_frames != saved_frames):
+        unlisted = scan.records.keys() - _listed.get(scan, set())
+    if frames := _frames_among({slot: scan.records[slot] for slot in unlisted}):
         batch = pack_records("winners", frames)
         lacking += [batch] * sound_copies(listings, "winners").keys().isdisjoint(batch.blobs)
     with contextlib.suppress(Problem):  # The stores may be full.
         for batch in lacking:
             await _write(term, scan, batch, listings)
+        if is_due:
+            _listed.setdefault(scan, set()).update(frames)
+            _receipts_ageing.discard(scan)
         if is_due and scan.header.phase == header.phase:
-            term.farm.upkeep.scan_prepared(scan, for_good=is_final)
+            term.farm.upkeep.scan_prepared(scan, saved_frames, for_good=is_final)
+
+
+async def keep_listing_winners(term: Term) -> NoReturn:
+    """Has the frames of running scans listed well before the stores drop their receipts. Short scans need no list."""
+    counted, new_frames, older = dict[str, int](), 0, WeakSet[Stored]()
+    while True:
+        await asyncio.sleep(_COUNT_EVERY_S)
+        reports = [store.report for store in term.farm.fleet.stores.values() if store.report]
+        new_frames += sum(it.frames - counted.get(it.boot, it.frames) for it in reports)
+        counted = {it.boot: it.frames for it in reports}
+        if new_frames >= LEAST_KEPT_RECEIPTS // _ROUNDS_A_RECEIPT_LASTS:
+            for scan in (it for it in older if it.header.phase == "active"):
+                _receipts_ageing.add(scan)
+                term.farm.audits.add(scan.id)
+            new_frames, older = 0, WeakSet(it for it in term.farm.catalog.running.values() if takes_frames(it.header))
 
 
 async def describe_moved(term: Term, scan: Stored, moved: Mapping[str, Record]) -> None:

@@ -25,6 +25,8 @@ from slicefarm.coordinator.salvage import is_named, manifests_among
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.adopter import Adopter, Found
 from slicefarm.coordinator.upkeep.archive_claim import claim_archive
+from slicefarm.coordinator.upkeep.canvass import ask_all
+from slicefarm.coordinator.upkeep.holding import is_held_back, is_in_the_epoch, let_go
 from slicefarm.coordinator.upkeep.rejoiner import Rejoiner
 from slicefarm.coordinator.upkeep.reviver import Reviver
 from slicefarm.coordinator.upkeep.revocations import share_revocations
@@ -57,10 +59,22 @@ async def rebuild(term: Term) -> Rebuilt:
     return progress
 
 
+async def catch_up_to_send(term: Term, scan: Queued) -> None:
+    """Rebuilds one scan, if the stores would otherwise hold back its frames."""
+    if await is_held_back(term, scan.header):
+        await _catch_up(term, scan)
+
+
 async def catch_up(term: Term, scan: Queued) -> None:
     """Rebuilds one scan, if it needs that, before it is made to end. Frames without records would then be dropped."""
-    if (header := scan.header).ended or not term.farm.catalog.indexes.may_lack_records(header):
-        return
+    if not scan.header.ended and term.farm.catalog.indexes.may_lack_records(scan.header):
+        await _catch_up(term, scan)
+    else:
+        await catch_up_to_send(term, scan)
+
+
+async def _catch_up(term: Term, scan: Queued) -> None:
+    header = scan.header
     tasks = _catching_up.setdefault(term, {})
     if not (task := tasks.get(header.id)) or (task.done() and (task.exception() or task.result())):
         work = _Rebuilder(term, Rebuilt()).run_for(header.id, bool(scan.saved_frames and not scan.origin))
@@ -79,6 +93,7 @@ class _Rebuilder:
         self._term, self._farm, self._stores, self._progress = term, term.farm, term.stores, progress
         self._broadcast = Broadcast(term.farm.fleet)
         self._archived: set[str] = set()
+        self._folders: set[str] = set()
 
     async def run(self) -> None:
         term = self._term
@@ -112,9 +127,12 @@ class _Rebuilder:
                 if absence := await self._ask_archive(self._stores.why_second_tree_is_absent):
                     raise unavailable(absence)
         await self._pass_over_the_deleted()
+        if not await is_in_the_epoch(term):
+            raise unavailable("The ledger has accepted another loss meanwhile.")
         if not self._progress.lacking:
             self._farm.upkeep.all_rebuilt()
             await term.settle()
+        self._progress.lacking += [it for it in self._progress.doubted if it not in self._progress.lacking]
         self._farm.audits.survey_due = self._progress.done = True
 
     async def run_for(self, scan_id: str, has_frames: bool) -> str:
@@ -123,6 +141,9 @@ class _Rebuilder:
             await Rejoiner(self._term, outsiders := Rebuilt()).run(takes_back=False)
             for name in outsiders.lacking:
                 return f"{name}: {outsiders.left[name]}"
+            tombstones = (await self._ask_all(self._stores.list_tombstones)).values()
+            if any(it.scan_id == scan_id and it.deleted_at for some in tombstones for it in some):
+                return "It was deleted after the backup."
             listed = (await self._ask_all(self._stores.list_scans)).values()
             folders = {each for some in listed for each in some if outer_id(each) == scan_id}
             try:
@@ -131,6 +152,8 @@ class _Rebuilder:
                 if self._farm.catalog.archive_identity or (has_frames and scan_id not in folders):
                     raise
             await self._adopt_in_turn(folders | {each for each in self._archived if outer_id(each) == scan_id})
+            if not folders and not self._progress.left:
+                await let_go(self._term, scan_id)
         except Problem as problem:
             return problem.detail
         return next(iter(self._progress.left.values()), "")
@@ -154,9 +177,11 @@ class _Rebuilder:
         headers = await self._term.history.named({*map(outer_id, progress.left)})
         deleted = {header.id for header in headers.values() if header.phase == "deleted"}
         progress.left = {item: why for item, why in progress.left.items() if outer_id(item) not in deleted}
+        progress.doubted = [item for item in progress.doubted if outer_id(item) not in deleted]
         progress.lacking = [item for item in progress.lacking if outer_id(item) not in deleted]
 
     async def _adopt_in_turn(self, folders: set[str]) -> None:
+        self._folders = folders
         async with _turns.setdefault(self._term, asyncio.Lock()):
             await self._adopt_among(folders)
 
@@ -217,7 +242,10 @@ class _Rebuilder:
         reviver, by_scan = Reviver(self._term, self._progress, found), defaultdict[str, set[str]](set)
         for folder in folders:
             by_scan[outer_id(folder)].add(folder)
-        for step, (scan_id, own) in itertools.product([reviver.revive, reviver.publish_again], by_scan.items()):
+        steps: list[Callable[[str, set[str]], Awaitable[None]]] = [reviver.revive, reviver.publish_again]
+        if {*self._progress.lacking} <= self._folders:  # Otherwise the archive or a store may have more of any.
+            steps.append(lambda scan_id, _: let_go(self._term, scan_id))
+        for step, (scan_id, own) in itertools.product(steps, by_scan.items()):
             if {scan_id, *own}.isdisjoint(self._progress.lacking):
                 async with self._containing(scan_id):
                     await step(scan_id, own)
@@ -250,11 +278,7 @@ class _Rebuilder:
                 self._farm.upkeep.archiving_requested(scan)
 
     async def _ask_all(self, ask: Callable[[str], Coroutine[Any, Any, T]]) -> dict[str, T]:
-        """A store that is away may be the only one to know of a deletion."""
-        fleet, (answers, _) = self._farm.fleet, await self._broadcast.ask("help to rebuild the ledger", ask)
-        if silent := {*fleet.members.in_zone("tier")} - answers.keys() - self._farm.catalog.surely_draining:
-            raise unavailable(f"There is no answer from {min(silent)}. Start it, or drain it if it is gone for good.")
-        return answers
+        return await ask_all(self._term, ask)
 
     async def _bury(self, tombstone: Tombstone) -> None:
         entry = await self._term.entry(tombstone.name)

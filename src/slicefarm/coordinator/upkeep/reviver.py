@@ -5,7 +5,6 @@ but for those that a reader has seen listed, and those in a series' whole segmen
 """
 
 import asyncio
-import itertools
 from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
@@ -17,11 +16,18 @@ from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.repair import sound_copies
-from slicefarm.coordinator.core.upkeep.reviving import frames_among, receipts_to_seek, suspects_among, versions_among
+from slicefarm.coordinator.core.upkeep.reviving import (
+    frames_among,
+    receipts_to_seek,
+    rule_out,
+    suspects_among,
+    versions_among,
+)
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.adopter import Adopter, Found
-from slicefarm.coordinator.upkeep.binding import Binding, bind_again
+from slicefarm.coordinator.upkeep.binding import Binding, bind_again, find_receipts
 from slicefarm.coordinator.upkeep.declarer import end_as_declared, read_declaration
+from slicefarm.coordinator.upkeep.holding import hold_back
 from slicefarm.coordinator.upkeep.publications import publish_again, with_slices
 from slicefarm.model.errors import unavailable
 from slicefarm.model.labels import Rebuilt
@@ -29,10 +35,11 @@ from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import Record, ScanKeys
 from slicefarm.model.scan import name_if_taken
 from slicefarm.model.segments import Door, Kind, is_inner, kind_and_number, whole_key
-from slicefarm.model.sidecars import Declaration, SidecarKind
+from slicefarm.model.sidecars import SOME_ARE_DROPPED, Declaration, SidecarKind
 from slicefarm.net.tasks import all_of
 
 _READS_AT_ONCE, _BLOCKS_A_CALL = 16, 32
+_Listings = Mapping[str, Listing]
 
 
 class Reviver:
@@ -40,7 +47,6 @@ class Reviver:
         self._term, self._farm, self._progress, self._found = term, term.farm, progress, found
         self._adopter, self._broadcast = Adopter(term, progress, found), Broadcast(term.farm.fleet)
         self._readers = asyncio.Semaphore(_READS_AT_ONCE)
-        self._bindings: dict[str, Binding] = {}
 
     async def revive(self, scan_id: str, folders: Collection[str]) -> None:
         """`folders` are its own and its segments'. It does nothing if neither the ledger nor a sidecar names it."""
@@ -56,19 +62,24 @@ class Reviver:
             return
         if declaration and declaration.is_mixed:
             self._farm.upkeep.found_mixed(scan)
+        # Senders may be at work. An offer is saved before its frames, so the later listings have those of the earlier.
+        views = {} if scan.origin else {folder: await self._list(folder) for folder in sorted(folders)}
+        binding: Binding | None = Binding()
         if scan.header.binds:
-            listings = {folder: await self._list(folder) for folder in folders}
-            if (binding := await bind_again(self._term, scan, declaration, listings)) is None:
-                left[scan_id] = f"{name!r} has had another acquisition since the restore, so it gets no earlier frames."
-                return
-            self._bindings[scan_id] = binding
+            binding = await bind_again(self._term, scan, declaration, {it: await self._list(it) for it in folders})
+        if binding is None:
+            why = f"{name!r} has had another acquisition since the restore, so it gets no earlier frames."
+            self._progress.doubt(scan_id, why)
+            return
         if isinstance(scan, Series):
             await self._catch_up(scan, declaration, [*filter(is_inner, folders)])
-        for folder in () if scan.origin else sorted(folders):
-            if doubted := await self._record_frames(scan, folder):
-                left[folder] = (
-                    f"{name!r} is back without {len(doubted):,} of these frames, such as {min(doubted)}. "
-                    "They are damaged, or it cannot be told which version was acknowledged. Send them again."
+        for folder, listings in views.items():
+            if doubted := await self._record_frames(scan, folder, listings, binding):
+                self._progress.doubt(
+                    folder,
+                    f"{name!r} is back without {len(doubted):,} of these frames, such as {min(doubted)}. They are "
+                    "damaged, or it cannot be told whether they were acknowledged. Send them again, or cancel the "
+                    "scan. Until then they stay on the stores.",
                 )
 
     async def publish_again(self, scan_id: str, folders: Collection[str]) -> None:
@@ -82,6 +93,8 @@ class Reviver:
         """A sender that found its scan gone may have taken the name again. The frames then come back under another."""
         for name in (declaration.name, name_if_taken(declaration.name, declaration.header.id)):
             if not await self._term.entry(name):
+                if not await hold_back(self._term, declaration.header.id) or await self._term.entry(name):
+                    raise unavailable(f"{name!r} has changed meanwhile.")
                 self._farm.upkeep.declaration_found(replace(declaration, name=name))
                 await self._term.settle()
                 self._progress.returned += 1
@@ -110,7 +123,7 @@ class Reviver:
                 if is_news and isinstance(segment := await term.scan(name), Segment):
                     self._farm.segments.changed(series, segment)
 
-    async def _record_frames(self, scan: Stored, folder: str) -> set[str]:
+    async def _record_frames(self, scan: Stored, folder: str, listings: _Listings, binding: Binding) -> set[str]:
         """Returns the slots that stay unsaved, although the folder has something of them."""
         expect: dict[str, bytes | None] = {}
         if isinstance(scan, Series) and is_inner(folder):
@@ -120,12 +133,15 @@ class Reviver:
             expect[whole_key(folder)] = None
         if not (lacking := await self._lacking(scan, folder)):
             return set()
-        records, doubted = await self._frames_in(scan, folder)
+        records, doubted = await self._frames_in(scan, folder, listings, binding)
+        claim = {ScanKeys(scan.id).acquisition: binding.name.encode()} if binding.name else {}
+        if scan.header.binds and not claim:
+            expect[ScanKeys(scan.id).acquisition] = None
         expect[ScanKeys(scan.id).open] = Door(scan.course.end if isinstance(scan, Series) else None).encode()
         lacking &= await self._lacking(scan, folder)  # It may have been finished meanwhile.
         blocks = [*RecordSet(folder).entries_of({slot: records[slot] for slot in lacking & records.keys()}).items()]
         for first in range(0, len(blocks), _BLOCKS_A_CALL):
-            if await self._term.ledger.add(dict(blocks[first : first + _BLOCKS_A_CALL]), expect) is None:
+            if await self._term.ledger.add(dict(blocks[first : first + _BLOCKS_A_CALL]), expect, claim=claim) is None:
                 raise unavailable(f"{scan.name!r} has changed meanwhile.")
         return doubted & await self._lacking(scan, folder)
 
@@ -140,11 +156,9 @@ class Reviver:
         await self._term.look_for_frames(home)
         return set(home.unsaved)
 
-    async def _frames_in(self, scan: Stored, folder: str) -> tuple[dict[str, Record], set[str]]:
-        listings, binding = await self._list(folder), self._bindings.get(scan.id, Binding())
-        for listing, blob in itertools.product(listings.values(), binding.strays):
-            listing.sound.discard(blob)
-
+    async def _frames_in(
+        self, scan: Stored, folder: str, listings: _Listings, binding: Binding
+    ) -> tuple[dict[str, Record], set[str]]:
         async def read(blob: str, holders: list[str]) -> dict[str, Record]:
             async with self._readers:
                 return await read_sidecar(self._term.stores, folder, blob, holders, dict[str, Record])
@@ -156,17 +170,14 @@ class Reviver:
         if manifest := self._found.get(folder):
             winners.append((await self._adopter.read(manifest)).records)
         damaged = set[str]().union(*(listing.damaged for listing in listings.values()))
-        holders, stores, receipts = sound_copies(listings), self._term.stores, set[bytes]()
+        holders = sound_copies(listings)
         versions = await asyncio.to_thread(versions_among, holders, damaged, angles, winners)
-        suspects = await asyncio.to_thread(suspects_among, folder, versions, winners, binding.may_be_shut_out)
-        if sought := receipts_to_seek(folder, versions).union(suspects):
-            found, _ = await self._broadcast.ask("find receipts", lambda store: stores.find_receipts(store, sought))
-            receipts.update(*found.values())
-        for slot, version in (suspects[receipt] for receipt in suspects.keys() - receipts):
-            versions[slot].remove(version)
-            if not versions[slot]:
-                del versions[slot]
-        return await asyncio.to_thread(frames_among, folder, holders, damaged, versions, receipts)
+        suspects = await asyncio.to_thread(suspects_among, folder, versions, winners, binding.may_be_refused)
+        sought = receipts_to_seek(folder, versions).union(suspects, [SOME_ARE_DROPPED] if suspects else [])
+        receipts = await find_receipts(self._term, sought)
+        unproven = rule_out(versions, suspects, receipts)
+        records, doubted = await asyncio.to_thread(frames_among, folder, holders, damaged, versions, receipts)
+        return records, doubted | unproven
 
     async def _list(self, folder: str) -> dict[str, Listing]:
         listings, _ = await self._broadcast.list_scan(self._term.stores, folder)

@@ -112,6 +112,10 @@ class Disk:
         """The words in the operator's file, if there is one."""
         return self.accept_loss.read_text(errors="replace").split() if exists(self.accept_loss) else None
 
+    def accepted_at(self) -> float:
+        """When that file was made, or 0. No copy of it has the same time."""
+        return self.accept_loss.stat().st_ctime if exists(self.accept_loss) else 0
+
     def copy_bytes(self) -> int:
         """The size of this member's copy, in whichever form it has it."""
         return max((path.stat().st_size for path in (self.database, self._salvaged) if exists(path)), default=0)

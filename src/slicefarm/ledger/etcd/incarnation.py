@@ -360,7 +360,7 @@ class Incarnation:
 
     async def _heed_operator(self) -> None:
         if self._disk.written_off() is not None:
-            await self.keyspace.accept_loss()
+            await self.keyspace.accept_loss(self._disk.accepted_at())
             self._disk.accept_loss.unlink()
             log.warning("The operator has accepted any loss of data.")
 

@@ -100,9 +100,9 @@ class Keyspace:
         found = unsealed((await self.commit_durably([etcd.get(only(FOUNDING))])).records)
         return msgspec.msgpack.decode(found[FOUNDING], type=Founding) if found else None
 
-    async def accept_loss(self) -> None:
+    async def accept_loss(self, at: float) -> None:
         call = sealed_put(calls_of(ACCEPTER)[0], ACCEPTER.encode())
-        await self.commit_durably([etcd.delete(key_range(ALARM)), sealed_put(LOSS, loss_record()), call])
+        await self.commit_durably([etcd.delete(key_range(ALARM)), sealed_put(LOSS, loss_record(at)), call])
 
     async def stamps(self, founding: Founding) -> dict[str, int]:
         found = (await self.commit([etcd.get(key_range(ALARM), limit=1), etcd.get(key_range(LAST_CALL))])).records

@@ -281,6 +281,7 @@ class Launcher:
     def _publish(self, report: DiskReport) -> DiskReport:
         """The others act on it at once, so it is never without the operator's word."""
         written_off = None if report.obstacle else self._disk.written_off()
+        report = msgspec.structs.replace(report, accepted_at=0 if written_off is None else self._disk.accepted_at())
         self._report = msgspec.structs.replace(report, written_off=written_off, excused=sorted(self._excused))
         return self._report
 
@@ -322,7 +323,7 @@ class Launcher:
         self._cluster, self._report = cluster, None
         contents = await self._disk.salvaged() if report.rank else Contents()
         if any(disk.written_off is not None for disk in disks.values()):
-            contents.records[LOSS] = loss_record()
+            contents.records[LOSS] = loss_record(max(disk.accepted_at for disk in disks.values()))
         self._explain("Starting etcd.")
         log.info("Founding an etcd cluster from this disk: %d keys, %s.", len(contents.records), contents.rank)
         await self._start_afresh(contents)

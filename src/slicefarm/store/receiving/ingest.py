@@ -14,14 +14,15 @@ from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import ManifestReader
 from slicefarm.blobs.sending import Frame
 from slicefarm.ledger.client import Ledger
-from slicefarm.model.acquisitions import bound_to_another, later, name_in
+from slicefarm.model.acquisitions import bound_name, bound_to_another, later, name_in
+from slicefarm.model.epochs import AWAITS_REBUILD, Epoch, awaits_rebuild, caught_up_key
 from slicefarm.model.errors import Problem, deleted_scan, invalid, unknown_scan
 from slicefarm.model.measured import ANGLES_HEADER, angles_in
 from slicefarm.model.old_formats import (
     decode_header,
 )
 from slicefarm.model.record_set import RecordSet
-from slicefarm.model.records import HEADERS_PREFIX, Header, Record, ScanKeys
+from slicefarm.model.records import HEADERS_PREFIX, LOSS_KEY, REBUILT_KEY, Header, Record, ScanKeys
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.segments import frame_home, outer_name, segment_name
 from slicefarm.model.sidecars import Declaration
@@ -51,6 +52,9 @@ class _Scan(NamedTuple):
     timetable: Timetable
     plain: Layout
     """That of most requests."""
+    epoch: int = 0
+    bound: str | None = None
+    """These two are as the ledger had them when the scan was met."""
 
 
 class Ingest:
@@ -88,12 +92,14 @@ class Ingest:
         except Problem as problem:
             if problem.status == 422:  # That went by remembered settings, and a deleted scan answers only 410.
                 await self._look_up(requested_scan(request))
+            elif problem.code == AWAITS_REBUILD:
+                self._forget(name)
             raise
         finally:
             self._lanes.usual.gate.count_work(-1)
 
     async def _save(self, request: Request, name: str, scan: _Scan) -> Pieces:
-        (header, settings, timetable, layout), kind, slots = scan, request.match_info["kind"], list[str]()
+        (header, settings, timetable, layout, *_), kind, slots = scan, request.match_info["kind"], list[str]()
         if header.rerun_of:
             raise invalid(f"{name!r} is a re-run, and takes no frames.")
         acquisition = name_in(named) if header.binds and (named := request.match_info.get("acquisition")) else None
@@ -139,9 +145,10 @@ class Ingest:
                 frames = [frame._replace(angle_deg=angle) for frame, angle in zip(frames, angles, strict=True)]
             if request.transport.is_closing():  # Its sender gave up waiting, and sends it elsewhere.
                 raise ConnectionResetError
+            known = self._saver.bound.get(header.id, scan.bound)
             if header.ended:
                 _compare(name, slots, digests, angles, *await self._records(name, slots))
-            elif acquisition and (bound := later(self._saver.bound.get(header.id), acquisition)) != acquisition:
+            elif acquisition and (bound := later(known, acquisition)) != acquisition:
                 await self._require_repeats(name, bound or "", slots, digests, angles)
                 acquisition = None
             # A frame that has its record is written all the same, since its copies may be lost. Audits drop a surplus.
@@ -149,7 +156,7 @@ class Ingest:
             # Its turn ends before the commit. Admitting less would not make the ledger quicker, which takes batches.
             # But where senders give up, the wait is for this store's own CPU, and frames would pile up behind the gate.
             is_patient = gate.patience_s(turn.group) == math.inf
-            saved = await self._save_at_home(header, frames, written, isinstance(request, Convoy), acquisition)
+            saved = await self._save_at_home(scan, frames, written, isinstance(request, Convoy), acquisition)
             note("frame_record")
         finally:
             leave()
@@ -189,18 +196,18 @@ class Ingest:
         return await layout.frames(slots, body, self._packers)
 
     async def _save_at_home(
-        self, header: Header, frames: list[Frame], written: Callable[[], object], may_wait: bool, named: str | None
+        self, scan: _Scan, frames: list[Frame], written: Callable[[], object], may_wait: bool, named: str | None
     ) -> Saved:
         """A series' projections go to their segments."""
-        by_home = defaultdict[str, list[Frame]](list)
+        by_home, header, epoch = defaultdict[str, list[Frame]](list), scan.header, scan.epoch
         for frame in frames if header.is_series else ():
             by_home[frame_home(header.id, frame.slot)].append(frame)
         for home in by_home or [header.id]:
             self._tell_pending(home, by_home.get(home, frames), named)
         if len(by_home) < 2:
             home = by_home.popitem()[0] if by_home else header.id
-            return await self._saver.save(home, frames, written, may_wait, named)
-        each = await asyncio.gather(*(self._saver.save(*each, acquisition=named) for each in by_home.items()))
+            return await self._saver.save(home, frames, written, may_wait, named, epoch)
+        each = await asyncio.gather(*(self._saver.save(*it, acquisition=named, epoch=epoch) for it in by_home.items()))
         parts = [saved.part([frame.slot for frame in frames]) for saved in each]
         records = {slot: record for part in parts for slot, record in part.records.items()}
         created, bound = set[str]().union(*(part.created for part in parts)), max(it.acquisition or "" for it in each)
@@ -256,8 +263,12 @@ class Ingest:
 
     async def _look_up(self, name: str) -> _Scan:
         header, values = await self._read(name)
-        settings = msgspec.msgpack.decode(values[ScanKeys(header.id).settings], type=ScanSettings)
-        scan = self._scans.get(name) or _Scan(header, settings, Timetable(settings), Layout(settings, 1, {}))
+        if (epoch := Epoch.found_in(values)).holds_back(header, values.get(caught_up_key(header.id))):
+            raise awaits_rebuild()
+        keys = ScanKeys(header.id)
+        settings = msgspec.msgpack.decode(values[keys.settings], type=ScanSettings)
+        met = epoch.number, bound_name(values.get(keys.acquisition, b""))
+        scan = self._scans.get(name) or _Scan(header, settings, Timetable(settings), Layout(settings, 1, {}), *met)
         self._urgency.meet(header.id, header.order)
         if not header.ended:
             self._scans[name] = scan
@@ -276,12 +287,13 @@ class Ingest:
         if not (found := (await self._ledger.transact(read=[key])).values):
             raise unknown_scan(name)
         keys = ScanKeys(scan_id := decode_header(found[key]).id)
-        records = [keys.manifest, *RecordSet(scan_id).keys_of_frames(slots)] if slots else []
-        found = (await self._ledger.transact(read=[key, keys.settings, *records])).values
+        standing = [LOSS_KEY, REBUILT_KEY, caught_up_key(scan_id), keys.acquisition]
+        others = [keys.manifest, *RecordSet(scan_id).keys_of_frames(slots)] if slots else standing
+        found = (await self._ledger.transact(read=[key, keys.settings, *others])).values
         if (header := decode_header(found[key])).phase == "deleted":
             raise deleted_scan(outer_name(name))
         try:
-            return header, await self._manifests.read(header.id, header.manifest) if header.manifest else found
+            return header, found | await self._manifests.read(header.id, header.manifest) if header.manifest else found
         except Problem:
             if (await self._ledger.transact(read=[key])).values[key] == found[key]:
                 raise

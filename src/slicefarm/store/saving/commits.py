@@ -5,6 +5,7 @@ Only one is under way at a time, so a slow ledger gets larger transactions, and 
 Each transaction expects the members and the sealed stores to be those that it knows. So a record names members on two
 machines, of which none has moved or ended its drain, however long its writer was paused or cut off.
 It also claims each scan for its frames' acquisition, so no scan gets records of two, whichever stores write them.
+And it expects the ledger's epoch, so a store that outlives a restore adds nothing before the rebuild.
 """
 
 from collections.abc import Collection, Iterable, Mapping, Sequence, Set
@@ -18,11 +19,12 @@ from slicefarm.ledger.protocol import MAX_ADDING_KEYS
 from slicefarm.model.acquisitions import bound_name
 from slicefarm.model.blocks import Entries
 from slicefarm.model.changes import MEMBERS_KEY, Changes
+from slicefarm.model.epochs import Epoch, awaits_rebuild
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.membership import Membership
 from slicefarm.model.nodes import StoreNode
 from slicefarm.model.record_set import RecordSet
-from slicefarm.model.records import OPEN, SEALED_KEY, Record, ScanKeys
+from slicefarm.model.records import LOSS_KEY, OPEN, SEALED_KEY, Record, ScanKeys
 from slicefarm.model.segments import Door, is_inner, outer_id, whole_key
 from slicefarm.store.measuring.heartbeat import Outbox
 from slicefarm.store.saving.drains import names_in
@@ -46,6 +48,8 @@ class Commit(msgspec.Struct, frozen=True):
     acquisition: str | None = None
     is_offer: bool = False
     """Its store did not know that the scan is bound to that one, or that is a successor."""
+    epoch: int = 0
+    """In which its store found that the scan takes frames."""
 
     @property
     def may_wait_s(self) -> float:
@@ -85,7 +89,7 @@ class Saved(msgspec.Struct, frozen=True):
 class Committer:
     def __init__(self, ledger: Ledger, outbox: Outbox, members: Membership) -> None:
         self._ledger, self._outbox, self._members = ledger, outbox, members.under(Changes())
-        self._standing: dict[str, bytes | None] = {MEMBERS_KEY: None, SEALED_KEY: None}
+        self._standing: dict[str, bytes | None] = dict.fromkeys([MEMBERS_KEY, SEALED_KEY, LOSS_KEY])
         """As last read. `_members` goes by this alone, and not by the leader's orders."""
         self._ends: dict[str, bytes] = {}
         """The doors of finished series, as they were last read."""
@@ -112,8 +116,8 @@ class Committer:
         may_wait_s = sum(commit.may_wait_s for commit in commits if outer_id(commit.scan_id) not in self._outbox.ending)
         bound = dict[str, str]()
         while True:
-            sealed = names_in(self._standing, SEALED_KEY)
-            safe = [commit.is_safe(self._members, sealed) for commit in commits]
+            sealed, epoch = names_in(self._standing, SEALED_KEY), Epoch.found_in(self._standing).number
+            safe = [commit.epoch == epoch and commit.is_safe(self._members, sealed) for commit in commits]
             states = {
                 each: None if known.get(whole_keys.get(each, "")) else known[key] for each, key in door_keys.items()
             }
@@ -155,6 +159,8 @@ class Committer:
         saved = {each: self._announce(each, it, taken, bound.get(binding_keys[each])) for each, it in offered.items()}
 
         def outcome(commit: Commit, is_safe: bool) -> Saved | Problem:
+            if commit.epoch != epoch:
+                return awaits_rebuild()
             if not is_safe:
                 return unavailable("A store that took the frame has been drained or moved meanwhile. Send it again.")
             if door := doors.get(commit.scan_id):

@@ -1,7 +1,8 @@
 """The receipts of recorded frames, which a store has two machines sync before it acknowledges those frames.
 
 Other pixels for the same slot may lie on stores that it knows nothing of, from a request that got no answer. If the
-ledger is then lost, only a receipt tells which had won. Audits soon drop such rivals, so only the latest are kept.
+ledger is then lost, only a receipt tells which had won. Only the latest are kept, since the leader soon turns them
+into lists of winners, which last and move with the frames. A store tells a rebuild if it has dropped any.
 """
 
 import asyncio
@@ -18,8 +19,9 @@ from slicefarm.ledger.batching import Batcher
 from slicefarm.ledger.files import appending
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.nodes import StoreNode
+from slicefarm.model.paths import exists
 from slicefarm.model.segments import outer_id
-from slicefarm.model.sidecars import RECEIPT_BYTES, binding_receipt, receipt_of
+from slicefarm.model.sidecars import LEAST_KEPT_RECEIPTS, RECEIPT_BYTES, SOME_ARE_DROPPED, binding_receipt, receipt_of
 from slicefarm.model.versions import SECOND_RECEIPTS
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
@@ -30,7 +32,7 @@ from slicefarm.net.tasks import all_of
 from slicefarm.store.saving.commits import Commit, Saved
 from slicefarm.store.saving.copies import CopyWriter
 
-_FILE_BYTES = 4 << 20
+_FILE_BYTES = LEAST_KEPT_RECEIPTS * RECEIPT_BYTES
 
 
 class Receipts:
@@ -108,7 +110,7 @@ class Receipts:
             raise unavailable(f"Cannot read {self._path}: {error.strerror}.") from error
 
     def among(self, sought: set[bytes]) -> set[bytes]:
-        found = set[bytes]()
+        found = sought & {SOME_ARE_DROPPED} if exists(self._older) else set()
         for path in (self._path, self._older):
             with contextlib.suppress(FileNotFoundError):
                 kept = path.read_bytes()

@@ -37,13 +37,14 @@ _STRAINED_GAPS = 6
 """A strained process gathers for so many times its lateness. In the usual gaps it would take in only one frame."""
 
 _Holders = tuple[str, ...]
-_Stream = tuple[str, str | None]
-"""A scan's id, and the acquisition that its frames name."""
+_Stream = tuple[str, str | None, int]
+"""A scan's id, the acquisition that its frames name, and the epoch in which the scan was met."""
 
 
 @dataclass
 class _PendingBatch:
     acquisition: str | None
+    epoch: int
     since_s: float = field(default_factory=time.monotonic)
     frames: list[Frame] = field(default_factory=list)
     size_bytes: int = 0
@@ -83,15 +84,16 @@ class Saver:
         written: Callable[[], object] = lambda: None,
         may_wait: bool = False,
         acquisition: str | None = None,
+        epoch: int = 0,
     ) -> Saved:
         """The answer may cover other frames too. Once they have two copies, it calls `written` and drops them.
 
         Unless they `may_wait` for more, a large frame goes at once, and so do several that their sender has gathered.
         """
-        stream = scan_id, acquisition
+        stream = scan_id, acquisition, epoch
         if (batch := self._gathering.get(stream)) and len(batch.frames) + len(frames) > MOST_BLOBS:
             self._send_off(stream)
-        batch = self._gathering.get(stream) or self._gathering.setdefault(stream, _PendingBatch(acquisition))
+        batch = self._gathering.get(stream) or self._gathering.setdefault(stream, _PendingBatch(acquisition, epoch))
         batch.frames += frames
         batch.on_written.append(written)
         batch.size_bytes += (size_bytes := sum([len(frame.blob) for frame in frames]))
@@ -192,7 +194,8 @@ class Saver:
         for written in batch.on_written:
             written()
         written_at = tuple(entries[it] for it in set(holders).union(*others) if it in entries)
-        return Commit(scan_id, records, batch.size_bytes, written_at, tuple(others), batch.acquisition, is_offer)
+        sender = batch.acquisition, is_offer, batch.epoch
+        return Commit(scan_id, records, batch.size_bytes, written_at, tuple(others), *sender)
 
     async def _offer(self, scan_id: str, acquisition: str, frames: list[Frame]) -> Mapping[str, Bytes]:
         """Returns what must lead their batch. No disk may have the frames without it."""

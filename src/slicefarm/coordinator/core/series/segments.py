@@ -185,7 +185,7 @@ class Segments:
 
     def _new(self, series: Series, segment_id: str) -> Segment:
         (kind, number), own = kind_and_number(segment_id), series.header
-        header = Header(segment_id, "active", 0, own.engine, accepted_at=own.accepted_at)
+        header = Header(segment_id, "active", 0, own.engine, accepted_at=own.accepted_at, epoch=own.epoch)
         settings = replace(series.centered, notes=(), metadata=UNSET)
         segment = Segment(
             segment_name(series.name, segment_id), header, settings, {}, series.tally_of(kind).extent(number)

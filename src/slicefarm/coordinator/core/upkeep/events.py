@@ -147,6 +147,11 @@ class Upkeep:
         if users:  # A takeover finds all that it needs in the ledger.
             self._catalog.recall(scan)
 
+    def scan_renamed(self, scan: Stored) -> None:
+        """Its manifest has the name that it had. An audit writes another."""
+        self._catalog.change_header(scan, is_labelled=False)
+        self._audits.add(scan.id)
+
     def declaration_found(self, declaration: Declaration) -> None:
         """The ledger had lost that scan, and its name is free. It was admitted once, and so is not judged again."""
         header = replace(declaration.header, epoch=UNKNOWN_EPOCH)
@@ -168,11 +173,11 @@ class Upkeep:
     def all_rebuilt(self) -> None:
         self._catalog.mark_rebuilt()
 
-    def scan_prepared(self, scan: Stored, for_good: bool) -> None:
-        if for_good:
-            self._catalog.change_header(scan, is_prepared=True)
-        else:
+    def scan_prepared(self, scan: Stored, listed_frames: int, for_good: bool) -> None:
+        if not for_good:
             self._findings.prepared.add(scan.id)
+        elif not scan.header.is_prepared or scan.header.listed_frames != listed_frames:
+            self._catalog.change_header(scan, is_prepared=True, listed_frames=listed_frames)
 
     def tombstone_found(self, tombstone: Tombstone) -> None:
         """The ledger had lost that scan, and its name is free."""

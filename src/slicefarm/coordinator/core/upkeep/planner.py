@@ -160,9 +160,10 @@ class Planner:
 
     def has_work(self, name: str, header: Header) -> bool:
         """Whether a stored scan needs an audit, whatever the stores hold."""
+        is_prepared = header.is_prepared and not (header.summary and header.listed_frames < header.summary.saved_frames)
         return (
             (header.ended and not (header.manifest and header.is_labelled))
-            or (takes_frames(header) and not (header.is_prepared or header.id in self._findings.prepared))
+            or (takes_frames(header) and not (is_prepared or header.id in self._findings.prepared))
             or has_stale_summary(header)
             or name in self._losses
         )

@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Container, Iterable, Mapping
 
 from slicefarm.model.records import Record, blob_name, blob_slot
 from slicefarm.model.scan import FRAME_KINDS
-from slicefarm.model.sidecars import receipt_of
+from slicefarm.model.sidecars import SOME_ARE_DROPPED, receipt_of
 
 _Told = Iterable[Mapping[str, Record]]
 Version = tuple[str, float | None]
@@ -40,6 +40,19 @@ def suspects_among(
     won = _by_slot(winners)
     each = {receipt_of(folder, slot, *it): (slot, it) for slot, some in versions.items() for it in some - won[slot]}
     return {receipt: (slot, it) for receipt, (slot, it) in each.items() if is_suspect(slot, receipt)}
+
+
+def rule_out(
+    versions: dict[str, set[Version]], suspects: Mapping[bytes, tuple[str, Version]], receipts: Container[bytes]
+) -> set[str]:
+    """Removes the suspects that have no receipt. Returns the slots left empty, if that may be as a receipt has gone."""
+    emptied = set[str]()
+    for slot, version in (it for receipt, it in suspects.items() if receipt not in receipts):
+        versions[slot].remove(version)
+        if not versions[slot]:
+            del versions[slot]
+            emptied.add(slot)
+    return emptied if SOME_ARE_DROPPED in receipts else set()
 
 
 def frames_among(

@@ -84,6 +84,34 @@ def test_a_module_that_is_replaced_before_its_late_import_gives_no_result(instal
     assert raised.value.code == REPLACED
 
 
+READING = {
+    "table": "return data * float((pathlib.Path(__file__).parent / 'table.txt').read_text())",
+    "source": "return data * runpy.run_path(pathlib.Path(__file__).parent / 'inner.py')['X']",
+    "child": "return data * float(subprocess.check_output(['tail', '-c1', __path__[0] + '/inner.py']))",
+}
+
+
+@pytest.mark.parametrize("how", READING)
+def test_a_kept_process_that_reads_an_upgraded_file_gives_no_result(install, new_hosts, how):
+    install(source := f"import pathlib, runpy, subprocess\ndef level(data): {READING[how]}")
+    old = level(hosts := new_hosts())
+    install(source)
+    assert hosts.call(old, DATA).max() == -1
+    install(source, {"air/table.txt": "2"} if how == "table" else {"air/inner.py": "X = 2"})
+    with pytest.raises(Problem, match="replaced"):
+        hosts.call(old, DATA)
+
+
+@pytest.mark.parametrize("indent", ["", " "])
+def test_a_step_may_add_its_helper_s_folder_to_the_path(install, new_hosts, tmp_path, indent):
+    lines = [f"{indent}import sys; sys.path.append({str(tmp_path / 'lib')!r}); import helper", "def level(data):"]
+    install("\n".join([*(reversed(lines) if indent else lines), " return data * helper.X"]), {"lib/helper.py": "X = 2"})
+    old = level(hosts := new_hosts())
+    assert hosts.call(old, DATA).max() == -2
+    (tmp_path / "lib/helper.py").write_text("X = 30")
+    assert engine_with("e", [old]) != engine_with("e", [level(hosts)])
+
+
 def test_calls_share_the_processes_that_still_have_the_code_of_an_upgraded_step(install, new_hosts):
     install("import time\ndef level(data): time.sleep(0.2); return data * 2")
     old = level(hosts := new_hosts())

@@ -11,10 +11,11 @@ import importlib.metadata
 import importlib.util
 import inspect
 import os
+import resource
 import signal
 import sys
 import traceback
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from importlib.machinery import SourceFileLoader
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -39,9 +40,12 @@ class _Code:
     def __init__(self, module: str) -> None:
         """Before that is imported."""
         self._own = module.partition(".")[0]
-        self._loaded = {self._own}
-        self._digests = self._read([self._own, *_imported_by(_files_of(self._own, is_own=True))])
-        self._modules = 0
+        self._loaded, self._digests = {self._own}, dict[str, dict[Path, str]]()
+        self._stamps: dict[Path, object] = {}
+        """Of those files and their folders, when they were last found unchanged."""
+        self._named = {self._own, *_imported_by(_files_of(self._own, is_own=True))}
+        self._note(self._named)
+        self._modules, self._has_read_source = 0, False
         sys.meta_path.insert(0, self)
         _without_bytecode(self._own)
 
@@ -53,25 +57,61 @@ class _Code:
             self._loaded |= {name.partition(".")[0]} - _NO_STEPS_CODE
 
     def digest(self) -> str:
-        """Once it is imported."""
+        """Once it is imported, which may have added to the path."""
         sys.meta_path.remove(self)
-        self._digests |= self._read(self._loaded - self._digests.keys())
-        return xxhash.xxh3_128_hexdigest(repr(sorted(it for it in self._digests.items() if it[1])).encode())
+        sys.addaudithook(self._audit)
+        self._note(self._named | self._loaded)
+        files = [
+            (package, file.name, digest) for package, some in self._digests.items() for file, digest in some.items()
+        ]
+        return xxhash.xxh3_128_hexdigest(repr(sorted(files, key=lambda it: it[0])).encode())
 
     def may_be_mixed(self) -> bool:
-        """Whether it has imported more since the last look, and its files are no longer the same."""
-        has_imported, self._modules = len(sys.modules) != self._modules, len(sys.modules)
-        return has_imported and self._read(self._digests) != self._digests
+        """Whether files have changed that its calls may have read. Source that is already loaded does no harm."""
+        with_source = self._has_read_source or len(sys.modules) != self._modules or _has_had_children()
 
-    def _read(self, packages: Iterable[str]) -> dict[str, list[str]]:
-        def digest_of(file: Path) -> str:
-            with file.open("rb") as opened:
-                return hashlib.file_digest(opened, xxhash.xxh3_128).hexdigest()
+        def counts(file: Path) -> bool:
+            return with_source or file.suffix != ".py"
 
-        return {
-            package: [f"{file.name} {digest_of(file)}" for file in _files_of(package, package == self._own)]
-            for package in {*packages} - (_NO_STEPS_CODE - {self._own})
-        }
+        stamps = {file: _stamp(file) for file in self._stamps if counts(file)}
+        if not stamps.items() <= self._stamps.items():
+            for package, digests in self._digests.items():
+                files = filter(counts, _files_of(package, package == self._own))
+                if {file: _digest(file) for file in files} != {it: digests[it] for it in filter(counts, digests)}:
+                    return True
+        self._stamps |= stamps
+        self._modules, self._has_read_source = len(sys.modules), False
+        return False
+
+    def _audit(self, event: str, arguments: tuple[Any, ...]) -> None:
+        self._has_read_source |= event == "open" and str(arguments[0]).endswith(".py")
+
+    def _note(self, packages: set[str]) -> None:
+        for package in packages - self._digests.keys() - (_NO_STEPS_CODE - {self._own}):
+            if files := _files_of(package, package == self._own):
+                folders = {file.parent for file in files if package == self._own and len(files) > 1}
+                self._stamps |= {path: _stamp(path) for path in (*files, *folders)}
+                self._digests[package] = {file: _digest(file) for file in files}
+
+
+def _stamp(path: Path) -> object:
+    with contextlib.suppress(OSError):
+        return (found := path.stat()).st_ino, found.st_size, found.st_ctime_ns
+    return None
+
+
+def _digest(file: Path) -> str:
+    with contextlib.suppress(FileNotFoundError), file.open("rb") as opened:
+        return hashlib.file_digest(opened, xxhash.xxh3_128).hexdigest()
+    return ""
+
+
+def _has_had_children() -> bool:
+    """They load code for themselves."""
+    with contextlib.suppress(ChildProcessError):
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        return True
+    return resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss > 0
 
 
 def _without_bytecode(package: str) -> None:
@@ -185,9 +225,11 @@ def _serve(parent: Connection) -> None:
 
 def _answer(parent: Connection, step: Any, code: _Code) -> None:
     shape, values = parent.recv()
-    for data in np.frombuffer(parent.recv_bytes(), np.float32).reshape(shape):
+    for number, data in enumerate(np.frombuffer(parent.recv_bytes(), np.float32).reshape(shape), 1):
         result = called(step, data, values)
-        if isinstance(result := "" if code.may_be_mixed() else result, str):
+        if (number == shape[0] or isinstance(result, str)) and code.may_be_mixed():  # That voids the whole stack.
+            result = ""
+        if isinstance(result, str):
             parent.send_bytes(b"")
             parent.send(_plain(result))
             return

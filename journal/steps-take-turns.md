@@ -21,5 +21,6 @@ A step that is not installed is refused from the list of entry points, with no p
 ## The memory
 
 Processes are kept by their code, and serve any values, after showing the right result on the sample for those. One that remembers earlier values fails that check, and is not used for them.
-Idle ones are ended beyond a bound, and what they take beyond their own share is missing from the memory that the worker reports for sums. When no more processes fit, the last call in the line is killed and made again later, since making an earlier one wait would let hung calls of later scans hold it up.
+Idle ones are ended beyond a bound, and what they take beyond their own share is missing from the memory that the worker reports for sums. At first that held for steps in use too, and a scan with two large ones then imported anew at nearly every call. A model found that from outside. So those keep a process for each core.
+When no more processes fit, the last call in the line is killed and made again later, since making an earlier one wait would let hung calls of later scans hold it up.
 A step's own appetite during a call cannot be bounded without failing sound steps.

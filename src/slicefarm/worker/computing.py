@@ -108,7 +108,7 @@ class Computer:
         self._pool = stack.enter_context(ThreadPoolExecutor(cores))
         self._team_turns, self._seats = _Turns(self._pool), [_Turns(self._pool) for _ in range(cores)]
         self.hosts, self.for_steps = (
-            Hosts(steps_bytes, cores + 1),
+            Hosts(steps_bytes, cores),
             stack.enter_context(ThreadPoolExecutor(2 * MOST_WITH_STEPS)),
         )
         stack.callback(self.hosts.close)  # Those threads may be waiting for a step.

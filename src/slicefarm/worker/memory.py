@@ -65,8 +65,8 @@ class MemoryBudget:
         return min(self.own_steps_bytes + lent_bytes, max(_LEAST_STEPS_BYTES, lent_bytes))
 
     def left_for_sums(self, steps_bytes: float) -> float:
-        """While the processes of steps take so much."""
-        return self.sums_bytes - min(max(0, steps_bytes - self.own_steps_bytes), self.sums_bytes * _LENT_TO_STEPS)
+        """While the processes of steps take so much. Those in use may need more than `steps_bytes`."""
+        return self.sums_bytes - min(max(0, steps_bytes - self.own_steps_bytes), 2 * self.sums_bytes * _LENT_TO_STEPS)
 
     def can_return_more(self, slices_bytes: float) -> bool:
         """Whether another slice may set out while these are on their way. One always may."""

@@ -131,6 +131,14 @@ def test_steps_with_other_values_share_processes_within_the_memory(install, new_
     assert not hosts.sizes_bytes()
 
 
+def test_a_scan_s_steps_do_not_end_each_other_s_processes_when_memory_is_short(install, new_hosts):
+    points = {"air-1.dist-info/entry_points.txt": "[slicefarm.steps]\nlevel = air:level\nagain = air:level"}
+    install("import os\ndef level(data): return data * 0 + os.getpid() * (data.max() < 0)", points)
+    steps = tried((Step("level"), Step("again")), SIZES, hosts := new_hosts(LEAST_PROCESS_BYTES, 1))
+    assert len(hosts.sizes_bytes()) == 1
+    assert len({hosts.call(step, DATA).max() for step in steps * 3}) == 2
+
+
 def test_a_process_that_remembers_its_first_values_serves_no_others(install, new_hosts):
     install("first = []\ndef level(data, by): first.append(by); return data * first[0]")
     two, three = level(hosts := new_hosts(), by=2), level(new_hosts(), by=3)

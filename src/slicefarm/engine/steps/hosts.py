@@ -23,15 +23,17 @@ PATIENCE_S, _PATIENCE_FACTOR = 20.0, 50
 DUE_S, _DUE_FACTOR = 1.0, 2
 """Likewise, it is overdue."""
 LEAST_PROCESS_BYTES = 50e6
-_LOOK_S = 0.005
+_LOOK_S, _IN_USE_S = 0.005, 30.0
 
 
 class Hosts:
-    """Any thread may use it. Idle processes are ended while all together take more than `most_bytes`."""
+    """Any thread may use it. Idle processes are ended while all together take more than `most_bytes`.
 
-    def __init__(self, most_bytes: float = math.inf, most_idle: float = math.inf) -> None:
-        """`most_idle` is for one step's code."""
-        self.turns, self.most_bytes, self._most_idle = Turns(), most_bytes, most_idle
+    A step that is in use keeps one for each core, or else a scan's steps would end each other's at every call.
+    """
+
+    def __init__(self, most_bytes: float = math.inf, cores: float = math.inf) -> None:
+        self.turns, self.most_bytes, self._cores = Turns(), most_bytes, cores
         self._lock, self._idle, self._busy = threading.Lock(), list[Host](), set[Host]()
         self._owner: Hashable = None
 
@@ -55,7 +57,8 @@ class Hosts:
                     kept = self._kept_for(step, turn)
                     with self.using(host := kept or self.started(step, turn), turn):
                         if _is_as_tried(host, step, patience_s):
-                            return host.call(step, stack, patience_s)
+                            results, host.called_at_s = host.call(step, stack, patience_s), time.monotonic()
+                            return results
             except Problem as problem:
                 if turn.gives_way or (problem.code == REPLACED and self._keep_the_last(step)):
                     continue
@@ -98,6 +101,7 @@ class Hosts:
         with self._lock:
             for host in [host for host in self._idle if not any(_has_code_of(host, step) for step in steps)]:
                 self._end(host)
+            self._trim()
 
     def close(self) -> None:
         """Ends all, also in the middle of a call."""
@@ -137,13 +141,18 @@ class Hosts:
     def _trim(self) -> None:
         """The last process with some code goes last, since that code may be gone by the time that it is needed."""
         while self._idle:
+            every, since_s = (*self._idle, *self._busy), time.monotonic() - _IN_USE_S
             counts = Counter((host.name, host.about) for host in self._idle)
-            host = max(self._idle, key=lambda host: counts[host.name, host.about])
-            size_bytes = sum(max(LEAST_PROCESS_BYTES, each.size_bytes) for each in (*self._idle, *self._busy))
-            is_only_one = len(self._idle) + len(self._busy) == 1
-            if counts[host.name, host.about] <= self._most_idle and (size_bytes <= self.most_bytes or is_only_one):
+            is_short = sum(max(LEAST_PROCESS_BYTES, host.size_bytes) for host in every) > self.most_bytes
+            spare = [
+                host
+                for host in self._idle
+                if (count := counts[host.name, host.about]) > self._cores + 1
+                or (is_short and len(every) > 1 and (count > self._cores or host.called_at_s < since_s))
+            ]
+            if not spare:
                 return
-            self._end(host)
+            self._end(max(spare, key=lambda host: counts[host.name, host.about]))
 
     def _end(self, host: Host) -> None:
         self._idle.remove(host)

@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import math
 import os
 import signal
 import subprocess
@@ -43,6 +44,8 @@ class Host:
         self.about: About | None = None
         self.digests: dict[str, str] = {}
         """Of its results on the samples, by `trial_key`."""
+        self.called_at_s = -math.inf
+        """For a scan, and not for a trial."""
         self.is_irreplaceable = False
         """Other code has been installed since it was loaded."""
         self.on_wait: Callable[[float], None] = lambda _: None

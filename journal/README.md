@@ -95,6 +95,7 @@ describe it as it is.
 - [baseline](baseline.md): The first version that did the job.
 - [when-to-fetch](when-to-fetch.md): Why workers fetch and compute during the scan.
 - [many-scans](many-scans.md): Settings from elsewhere, patterns, one grey range, and the callback for Bluesky.
+- [bluesky-callback](bluesky-callback.md): Reading a run's files in a process of their own, retakes, and lost frames.
 - [kept-bands](kept-bands.md): The workers' cache of frames, and how a re-run finds it.
 - [task-and-chunk-sizes](task-and-chunk-sizes.md): Rows a task, angles a chunk and prefetch depth.
 - [placement](placement.md): Where slices are saved first.

@@ -80,7 +80,7 @@ class _Shaped(_Run):
         for client in clients:
             await client.open(_SCAN, self._settings)
             everywhere = SimpleNamespace(ingest=[store.url for store in stores], preferred=len(stores))
-            client._open_scans[_SCAN].ingest_urls._take(everywhere)  # The leader has measured unshaped links.
+            client._opened(_SCAN).ingest_urls._take(everywhere)  # The leader has measured unshaped links.
         _shape([store.port for store in stores], self._links)
         pipe.send(None)
         pipe.recv()

@@ -87,6 +87,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 
 ## Detector bridges and their spools
 
+- [any-answer-passed-a-lender-over](bridges/any-answer-passed-a-lender-over.md): An expired certificate made a bridge forget its darks
 - [bluesky-drops-runs](bridges/bluesky-drops-runs.md): The Bluesky callback dropped runs, and ended plans
 - [bluesky-pairs-wrongly](bridges/bluesky-pairs-wrongly.md): The Bluesky callback mixed cameras, and gave frames the wrong angles
 - [bluesky-reads-other-pixels](bridges/bluesky-reads-other-pixels.md): The Bluesky callback saved other pixels than the file's
@@ -182,6 +183,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [export-needs-the-originals-archive](clients/export-needs-the-originals-archive.md): A re-run of a series could not be exported while the archive was away
 - [export-refuses-numpy-numbers](clients/export-refuses-numpy-numbers.md): An export failed for NumPy's numbers
 - [export-vouches-for-unread-pixels](clients/export-vouches-for-unread-pixels.md): An export vouched for pixels that might not be on the disk
+- [exports-that-misled](clients/exports-that-misled.md): `watch` vouched for a stale export, and smaller faults of exports
 - [fast-sender-loses-its-place](clients/fast-sender-loses-its-place.md): A scan that was still sending could lose its place
 - [files-that-differ-in-the-middle](clients/files-that-differ-in-the-middle.md): Two files that differed only in their middle frames were one acquisition
 - [final-answers-for-passing-faults](clients/final-answers-for-passing-faults.md): A repeat got 410, and a passing fault a final 409
@@ -202,6 +204,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [overview-gave-nan-for-rows-that-came](clients/overview-gave-nan-for-rows-that-came.md): An overview gave NaN for rows that had come
 - [overview-kills-workers](clients/overview-kills-workers.md): Previews were outside the worker's memory and the link's allowance
 - [packed-link-too-long](clients/packed-link-too-long.md): The link of a packed read was too long for nginx
+- [page-acts-on-what-it-does-not-show](clients/page-acts-on-what-it-does-not-show.md): The page acted on another volume, row or value than it showed
 - [page-gives-up-in-a-takeover](clients/page-gives-up-in-a-takeover.md): The page gave up in a takeover from a silent leader
 - [pages-mislead](clients/pages-mislead.md): The page showed a wrong picture, row or state
 - [paused-readers-give-up](clients/paused-readers-give-up.md): The leader kept readers waiting until they gave up
@@ -216,6 +219,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [rebuild-after-a-handover](clients/rebuild-after-a-handover.md): A rebuild after a handover recorded the earlier sender's frames
 - [rows-export-turns-dark-frames-blank](clients/rows-export-turns-dark-frames-blank.md): The exported frames of some rows gave other slices
 - [secrets-within-reach](clients/secrets-within-reach.md): Four smaller gaps in access
+- [settings-merged-and-compared-apart](clients/settings-merged-and-compared-apart.md): Settings were merged and compared in several ways
 - [sketches-held-up-the-cuts](clients/sketches-held-up-the-cuts.md): A running scan without a centre got no cuts
 - [slow-links-taken-for-outages](clients/slow-links-taken-for-outages.md): `submit` and `export` gave up on a slow but sound link
 - [slow-region-taken-for-silence](clients/slow-region-taken-for-silence.md): The client gave up on a region that was still being decoded
@@ -230,6 +234,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [standby-skips-the-leaders-checks](clients/standby-skips-the-leaders-checks.md): A standby skipped the leader's checks, and requests outlived a revocation
 - [status-hides-what-it-knows](clients/status-hides-what-it-knows.md): `status` and the page hid a loss, a refusal, and pictures
 - [tensorstore-cannot-read-links](clients/tensorstore-cannot-read-links.md): tensorstore could not read a link
+- [threads-share-an-acquisition](clients/threads-share-an-acquisition.md): Two threads of a client shared an acquisition, and a wait spun
 - [token-returns-with-its-id](clients/token-returns-with-its-id.md): A revoked token came back when its id was used again
 - [two-senders-mix-one-scan](clients/two-senders-mix-one-scan.md): Two acquisitions under one name could complete one scan
 - [two-wrong-numbers-in-metadata](clients/two-wrong-numbers-in-metadata.md): An incomplete re-run's `left_out`, and a cropped sweep's `first_row`, were wrong
@@ -375,6 +380,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [undeclared-calloc](files/undeclared-calloc.md): A native module called functions that it had not declared
 - [unreadable-folder-calls-scan-unreachable](files/unreadable-folder-calls-scan-unreachable.md): A folder of second copies that is another account's has a sound scan called unreachable
 - [watch-beside-other-commands](files/watch-beside-other-commands.md): `watch` stumbled over re-runs, lenders, a running `submit` and dots in names
+- [watch-drops-a-namesake-of-an-expired-scan](files/watch-drops-a-namesake-of-an-expired-scan.md): `watch` never sent a new file with an expired scan's name
 - [watch-mistakes-whose-scan-it-is](files/watch-mistakes-whose-scan-it-is.md): `watch` took the wrong scan for a file's own
 - [watch-mixes-a-paused-retake](files/watch-mixes-a-paused-retake.md): `watch` sent a half retaken scan
 - [watch-resends-by-spelling-and-namesakes](files/watch-resends-by-spelling-and-namesakes.md): `watch` sent old and deleted scans again

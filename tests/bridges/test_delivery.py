@@ -230,7 +230,7 @@ async def test_a_scan_goes_on_although_every_store_that_it_began_with_is_gone(fa
     async def open_scan(client, name, settings, acquisition):
         is_new = await real(client, name, settings, acquisition)
         if not next(calls):
-            client._open_scans[name].ingest_urls[:] = [f"http://127.0.0.1:{gone.getsockname()[1]}"]
+            client._opened(name).ingest_urls[:] = [f"http://127.0.0.1:{gone.getsockname()[1]}"]
         return is_new
 
     monkeypatch.setattr(AsyncClient, "open", open_scan)

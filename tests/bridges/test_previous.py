@@ -8,7 +8,7 @@ import pytest
 from slicefarm.bridges.assembly import Assembly, Frame, Geometry, References
 from slicefarm.bridges.lenders import Lenders, may_be_stale
 from slicefarm.bridges.pixels import Shape
-from slicefarm.client import ScanSettings
+from slicefarm.client import AsyncClient, Problem, ScanSettings
 from tests.bridges.rig import CENTER, new_scan
 from tests.bridges.test_dectris_bridge import messages, projections, send, series
 from tests.bridges.test_delivery import fail_to_write_state, refuse, run
@@ -229,3 +229,20 @@ def test_scans_in_an_old_spool_know_of_the_darks_before_them_although_they_have_
     first.settings = ScanSettings(rows=2, columns=4, angles_deg=(0.0,), flats=1, center=2.0)
     lenders.add(first, False, [second])
     assert [lender.name for lender in lenders.before(second, "darks", [second])] == [first.name]
+
+
+@pytest.mark.parametrize("call", ["recipe", "frame"])
+@pytest.mark.parametrize(
+    "problem", [Problem(502, "unverified", "Expired."), Problem(401, "unauthorized", "Old.")], ids=str
+)
+async def test_only_an_answer_about_a_lender_passes_it_over(farm, bridges, call, problem):
+    async def fail(*_):
+        raise problem
+
+    lender, scan = new_scan(), new_scan(darks=0)
+    with pytest.MonkeyPatch.context() as patch:
+        taken = [lender, lambda: patch.setattr(AsyncClient, call, fail), scan]
+        assert await run(farm, bridges, taken, darks_from="previous") == 4
+    assert await run(farm, bridges) == 0
+    scan.frames["darks"], scan.settings["darks"] = lender.frames["darks"], len(lender.frames["darks"])
+    await asyncio.to_thread(farm.check, scan)

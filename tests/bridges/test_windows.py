@@ -47,6 +47,19 @@ def test_a_dectris_series_gives_a_volume_for_each_whole_window(farm, bridges, de
     check(farm, scan, volumes, "stalled" if unsent == [19] else "complete")
 
 
+@pytest.mark.parametrize(("taken", "finished"), [(40, 21), (25, 30)])
+def test_a_series_that_someone_has_finished_leaves_the_spool(farm, bridges, dectris, taken, finished):
+    bridge, scan = bridges.connect(farm, "dectris", dectris.address, "--center", CENTER, *WINDOWS), new_scan(48)
+    start, *images, end = series(3, scan.frames["projections"], step=15.0)
+    send(dectris, series(1, scan.frames["darks"], "dark") + series(2, scan.frames["flats"], "flat"))
+    send(dectris, [start, *images[:15]])
+    [listed] = eventually(lambda: farm.get(f"/v1/scans/{bridges.group}").json()["scans"])
+    assert farm.ask("POST", f"/v1/scans/{listed['name']}/finish", json={"projections": finished}).ok
+    send(dectris, [*images[15:taken], end])
+    bridge.exits(0)
+    assert len(list(bridges.spool.glob("aside/**/later-projections/*"))) == max(0, taken - finished)
+
+
 def test_a_pvaccess_series_ends_when_live_view_begins(farm, bridges, start_camera):
     shooter, scan = Shooter(start_camera()), new_scan(35)
     bridge = connect(bridges, farm, shooter.camera, *PLAN, "--angles", 100_000, *WINDOWS)

@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import time
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -147,3 +148,44 @@ def test_a_mistake_gets_one_line_and_changes_no_file(tmp_path, arguments, words)
     assert (result.returncode, result.stderr.count("\n")) == (1, 1)
     assert words in result.stderr
     assert {path: path.read_bytes() for path in tmp_path.iterdir()} == before
+
+
+@pytest.mark.parametrize("differs", [{"fps": 7.0, "deadline_s": 30.0}, {"notes": ("By a program.",)}, {"paganin": 0.0}])
+def test_submit_finishes_what_a_program_began_with_settings_that_give_the_same_slices(
+    cluster_file, tmp_path, reference, differs
+):
+    write_dxchange(SOURCE, file := tmp_path / "rock.h5")
+    with Client.from_file(cluster_file) as client:
+        client.open(scan := f"client/{uuid.uuid4().hex}", msgspec.structs.replace(SOURCE.settings, **differs))
+        for index in range(20):
+            client.put_frame(scan, "projections", index, read_frame(SOURCE, "projections", index))
+        with pytest.raises(Problem, match="other settings"):
+            client.submit(file, scan, metadata={"sample": "it would be dropped"})
+        assert client.submit(file, scan).state == "complete"
+        assert volume_of(client, scan).tobytes() == reference.tobytes()
+
+
+def test_two_threads_that_open_one_scan_with_one_client_are_two_acquisitions(cluster_file):
+    def put(index):
+        client.put_frame(scan, "projections", index, read_frame(SOURCE, "projections", index))
+
+    scan = f"client/{uuid.uuid4().hex}"
+    with Client.from_file(cluster_file) as client, ThreadPoolExecutor(1) as one, ThreadPoolExecutor(1) as other:
+        for thread in one, other:
+            thread.submit(client.open, scan, SOURCE.settings).result()
+        one.submit(put, 0).result()
+        assert other.submit(code_of, put, 1).result() == code_of(put, 2) == "conflict"
+        one.submit(put, 3).result()
+        client.delete(scan)
+
+
+@pytest.mark.parametrize(("end", "code"), [("cancel", "cancelled"), ("finish", "not_final")])
+def test_waiting_for_the_latest_volume_ends_with_a_series_that_has_none(cluster_file, end, code):
+    turning = {"angles_deg": (), "angle_start_deg": 0, "angle_step_deg": 3, "max_projections": 600, "window": 60}
+    with Client.from_file(cluster_file) as client:
+        client.open(scan := f"client/{uuid.uuid4().hex}", msgspec.structs.replace(SOURCE.settings, **turning))
+        for kind, count in ("darks", 2), ("flats", 3), ("projections", 2):
+            for index in range(count):
+                client.put_frame(scan, kind, index, read_frame(SOURCE, kind, index))
+        client.cancel(scan) if end == "cancel" else client.finish(scan, 2)
+        assert code_of(client.slice, f"{scan}/volumes/latest", 4, float("inf")) == code

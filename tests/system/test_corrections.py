@@ -80,4 +80,4 @@ def test_a_binned_and_tilted_scan_is_searched_reported_cut_swept_and_exported_as
         assert client.report(f"{name}-part").findings == []
     levels = json.loads((tmp_path / "part.zarr/.zattrs").read_text())["multiscales"][0]["datasets"]
     scale, shift = levels[0]["coordinateTransformations"]
-    assert (scale["scale"], shift["translation"]) == ([10, 10, 10], [202.5, 2.5, 2.5])
+    assert (scale["scale"], shift["translation"]) == ([10, 10, 10], [202.5, 5, 0])

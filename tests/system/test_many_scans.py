@@ -2,12 +2,16 @@
 
 import json
 import os
+import re
+import shlex
 import uuid
 
 import numpy as np
 import pytest
+import zarr
 
-from slicefarm import Client, Problem, ScanSettings, reconstruct
+from slicefarm import Client, Problem, Rerun, ScanSettings, reconstruct
+from slicefarm.export import export_slices
 from tests.system.commands import refusal, slicefarm, succeeds
 
 
@@ -97,3 +101,70 @@ def test_python_gives_the_bytes_of_the_commands(rocks, group):
     for wrong, words in ({"filter": "han"}, "filter"), ({"rows": slice(9, 12)}, "4 rows"), ({"bin": object()}, "wrong"):
         with pytest.raises(Problem, match=words):
             reconstruct(rocks[0], **wrong)
+
+
+@pytest.mark.parametrize("center", [None, 23.25])
+def test_a_reruns_recipe_passes_on_a_given_centre_by_either_way_also_without_its_original(
+    rocks, group, tmp_path, center
+):
+    succeeds("submit", rocks[0], "--scan", f"{group}/first", *["--center", center] * bool(center))
+    succeeds("rerun", f"{group}/first", "tuned", "--filter", "hann")
+    succeeds("export", f"{group}/tuned", tmp_path / "tuned.npy")
+    wanted = made(rocks[1], "--filter", "hann", *["--center", center] * bool(center)).tobytes()
+    with Client.from_file() as client:
+        client.delete(f"{group}/first")
+    assert made(rocks[1], "--like", f"{group}/tuned").tobytes() == wanted
+    assert made(rocks[1], "--settings", tmp_path / "tuned.npy.json").tobytes() == wanted
+    assert "frames were those of" in refusal("export", f"{group}/tuned", tmp_path / "frames.h5", "--frames")
+
+
+def test_any_later_word_on_the_centre_or_the_flats_overrides_another_scans(rocks, group, tmp_path):
+    succeeds("rerun", f"{group}/rock0", "tuned", "--center", 20, "--closing-flats", 2)
+    like = "--like", f"{group}/tuned"
+    succeeds("submit", rocks[0], "--scan", f"{group}/guess", *like, "--center-guess", 24)
+    lenders = "--center-from", f"{group}/rock0", "--flats-from", f"{group}/rock0"
+    succeeds("submit", rocks[0], "--scan", f"{group}/lent", *like, *lenders)
+    with Client.from_file() as client:
+        assert client.recipe(f"{group}/guess").search
+        assert client.status(f"{group}/lent").center == client.status(f"{group}/rock0").center != 20
+    swept = slicefarm("sweep", f"{group}/rock0", *like, "--around", 24, "--width", 1, "--out", tmp_path / "pictures")
+    assert "from 23 to 25" in swept.stdout
+
+
+@pytest.mark.parametrize("varied", ["beam_hardening.2", "beam_hardening.3", "tilt_deg"])
+def test_a_sweeps_advice_gives_the_slice_that_was_picked(rocks, group, tmp_path, varied):
+    succeeds("rerun", f"{group}/rock0", "hard", "--beam-hardening", "0.9,0.05")
+    flags = "--row", 2, "--vary", f"{varied}=0,0.1", "--keep-as", "swept", "--out", tmp_path / "pictures"
+    advice = re.search("`slicefarm rerun (.*)`", slicefarm("sweep", f"{group}/hard", *flags).stdout)[1]
+    succeeds("rerun", f"{group}/hard", "best", *shlex.split(advice.replace("NUMBER", "0.1")))
+    with Client.from_file() as client:
+        assert client.slice(f"{group}/best", 2).tobytes() == client.slice(f"{group}/swept", 1).tobytes()
+    for _ in range(2):
+        succeeds("export", f"{group}/swept", tmp_path / "tiffs")
+
+
+@pytest.mark.parametrize(("rock", "bin"), [(0, 4), (1, 3)])
+def test_a_binned_rerun_lies_on_the_whole_volume_in_an_export_and_behind_a_link(rocks, group, tmp_path, rock, bin):
+    def middle(where):
+        steps = (found := zarr.open_group(where, mode="r")).attrs["multiscales"][0]["datasets"][0]
+        scale, shift = steps["coordinateTransformations"]
+        picture = found["0"][:].sum(axis=0, dtype=float)
+        voxel = np.array([(picture * index).sum() / picture.sum() for index in np.indices(picture.shape)])
+        return voxel * scale["scale"][1:] + shift["translation"][1:]
+
+    succeeds("rerun", f"{group}/rock{rock}", "trial", "--bin", bin)
+    for name in f"rock{rock}", "trial":
+        succeeds("export", f"{group}/{name}", tmp_path / f"{name}.zarr")
+    with Client.from_file() as client:
+        for where in tmp_path / "trial.zarr", client.link(f"{group}/trial"):
+            assert middle(where) == pytest.approx(middle(tmp_path / f"rock{rock}.zarr"), abs=0.4)
+
+
+def test_python_takes_percentiles_and_arrays_and_an_unknown_home_is_refused_by_name(rocks, group, tmp_path):
+    succeeds("export", f"{group}/rock0", tmp_path / "own.npy", "--bits", 8, "--grey-percentiles", 2, 95)
+    with Client.from_file() as client:
+        found = export_slices(client, f"{group}/rock0", tmp_path / "python.npy", bits=8, grey_percentiles=(2, 95))
+        assert list(found.grey_range) == grey_range(tmp_path / "own.npy")
+        client.rerun(f"{group}/rock0", "fewer", Rerun(skip_projections=np.arange(3)))
+        assert client.recipe(f"{group}/fewer").settings.skip_projections == (0, 1, 2)
+    assert "not known here" in refusal("export", f"{group}/rock0", "~nobody-here/a.h5")

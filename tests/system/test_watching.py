@@ -480,3 +480,36 @@ async def test_a_finished_file_that_is_replaced_while_it_is_sent_leaves_no_unfin
             await send(1)
         await send(2)
     assert watch.scans()["rock"] == "cancelled"
+
+
+@pytest.mark.parametrize(
+    "other",
+    ["--bits 16", "--grey-percentiles 1 99", "--crop 0:2,:,:", "--export-bin 2", "--unit 1/cm"],
+)
+def test_an_export_is_vouched_for_only_with_all_the_flags_that_made_it(watch, other):
+    watch.write("a.h5", 1)
+    flags = ["--pixel-size-um", 2, "--bits", 8, "--grey-percentiles", 20, 80]
+    for _ in range(2):
+        assert (ran := watch.once(*flags)).returncode == 0 and "were clipped" in ran.stdout
+    assert (ran := watch.once(*flags, *other.split())).returncode == 1 and "exported to" not in ran.stdout
+
+
+def test_a_wide_scan_whose_centre_was_searched_for_is_exported_at_a_later_start_with_equal_flags(watch):
+    del watch.flags[6:8]
+    succeeds("simulate", "--out", watch.folder / "a.h5", "--rows", 2, "--columns", 512, "--find-center")
+    first = "--ring-strength", 1, "--paganin", 0, "--skip-projections", "7,3"
+    succeeds("submit", watch.folder / "a.h5", "--cluster", watch.farm.file, "--scan", f"{watch.group}/a", *first)
+    ran = watch.once(
+        "--remove-rings", "--skip-projections", "3,7", "--export", watch.out / "{name}.zarr", "--ngff", 0.5
+    )
+    assert ran.returncode == 0 and "other flags" not in ran.stdout, ran.stderr
+    assert sorted(path.name for path in watch.out.iterdir()) == ["a.h5", "a.zarr"]
+
+
+def test_a_new_acquisition_is_sent_although_its_name_is_that_of_a_scan_that_is_gone(watch):
+    watch.write("a.h5", 1)
+    assert watch.once().returncode == 0
+    watch.farm.ask("DELETE", scan_path(f"{watch.group}/a"))
+    assert "is not sent again" in watch.once().stdout
+    path = watch.write("a.h5", 2)
+    assert watch.once().returncode == 0 and watch.has_exported(path, "a~2")

@@ -91,7 +91,7 @@ class Target:
             try:
                 result = self._client.run(lambda _: work(self._sender))
             except Problem as problem:
-                if problem.status != 503 and not (problem.status == 429 and problem.extra.get("waiting_may_help")):
+                if problem.status < 500 and not (problem.status == 429 and problem.extra.get("waiting_may_help")):
                     raise
                 if not self.obstacle:
                     log.warning("The frames of %s are waiting. %s", self.scan, problem)

@@ -9,10 +9,13 @@ from slicefarm.bridges.lenders import Lender, may_be_stale
 from slicefarm.bridges.pixels import Shape
 from slicefarm.bridges.spool import Spool
 from slicefarm.client import AsyncClient, Problem
+from slicefarm.client.retries import is_verdict
 from slicefarm.model.errors import invalid
 from slicefarm.model.scan import FrameKind
 
 log = logging.getLogger(__name__)
+
+_GONE = "deleted", "unknown_scan"
 
 
 @dataclass
@@ -42,7 +45,7 @@ async def find_previous(client: AsyncClient, spool: Spool, scan: LiveScan, kinds
             try:
                 refusal = await _lend(client, spool, lender, scan, kind, previous)
             except Problem as problem:
-                if problem.status in (401, 403, 429, 503):
+                if problem.code not in _GONE:
                     raise
                 log.warning("%s: Passing over %s for its %s. %s", scan.name, lender.name, kind, problem)
                 lenders.forget(lender.name, f"{scan.group}/{kind}")
@@ -67,7 +70,7 @@ async def find_stand_ins(client: AsyncClient, spool: Spool, series: LiveScan, ki
                 raise invalid(refusal)
             theirs = (await client.recipe(lender.name)).settings
         except Problem as problem:
-            if problem.code not in ("deleted", "unknown_scan"):
+            if problem.code not in _GONE:
                 raise
             continue
         sound = previous.parts.get(kind) or sorted({*range(theirs.count(kind))} - {*getattr(theirs, f"skip_{kind}")})
@@ -84,7 +87,7 @@ async def lacking_frames(client: AsyncClient, lender: str, kind: FrameKind) -> d
         try:
             await client.frame(lender, kind, index, settings)
         except Problem as problem:
-            if problem.status in (429, 503):
+            if not is_verdict(problem):
                 raise
             lacking[index] = problem
     return lacking

@@ -15,6 +15,7 @@ from slicefarm.bridges.borrowing import Previous, lacking_frames
 from slicefarm.bridges.lenders import PREVIOUS
 from slicefarm.client import AsyncClient, Problem, Reuse, ScanSettings
 from slicefarm.client.asynchronous import scan_path
+from slicefarm.client.retries import is_verdict
 from slicefarm.model.errors import invalid
 from slicefarm.model.processing import merged
 from slicefarm.model.scan import MAX_NOTE_LENGTH, MAX_NOTES, MAX_SIDE, FrameKind
@@ -149,7 +150,7 @@ class Choices:
             center_from = previous.names.get("center") if self.center_from == PREVIOUS else self.center_from
             return await Reuse(center_from=center_from).settings(client, replace(own, center=self.recipe.get("center")))
         except Problem as problem:
-            if problem.status == 503:
+            if not is_verdict(problem):
                 raise
             return searching(scan.name, own, problem)
 

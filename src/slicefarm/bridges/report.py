@@ -47,12 +47,16 @@ class Report:
             self.remark(Remark(f"Refused: {why}", is_loss=True))
         self._refusals[why] += 1
 
-    def delivered(self, scan: LiveScan) -> None:
+    def delivered(self, scan: LiveScan, beyond_the_end: int = 0) -> None:
         self.count(scan)
         assert scan.settings
         lost = {cause: slots for cause, slots in scan.lost.items() if slots}
         causes = [f"These {cause}: {_listed(slots)}." for cause, slots in lost.items()]
         frames = scan.settings.frames - (left := scan.settings.angles - (taken := scan.counts["projections"]))
+        if beyond_the_end:
+            text = "%s: Someone has finished it, so %d later projections are set aside."
+            log.warning(text, scan.name, beyond_the_end)
+            frames -= beyond_the_end
         if left and scan.may_lack_its_last:
             causes.append(f"The bridge was away at its end, so any projections from {taken} on are lost too.")
         elif left:

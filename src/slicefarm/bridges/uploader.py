@@ -8,6 +8,7 @@ import itertools
 import logging
 import math
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
@@ -22,6 +23,7 @@ from slicefarm.bridges.pixels import Packed, UnusableError
 from slicefarm.bridges.report import Report
 from slicefarm.bridges.spool import Spool
 from slicefarm.client import AsyncClient, Problem, Reuse, ScanSettings
+from slicefarm.client.retries import is_verdict
 from slicefarm.model.errors import invalid
 from slicefarm.model.records import digest_of
 from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind
@@ -69,6 +71,8 @@ class Uploader:
         self._unreconciled = {id(scan) for scan in self._scans if scan.may_lack_its_last}
         """An earlier start may have taken and sent more of them than it wrote down."""
         self._unreadable_since_s: dict[int, float] = {}
+        self._beyond_the_end = Counter[int]()
+        """Projections that were set aside, since someone had finished their series."""
         self._asked_again: set[str] = set()
         self._next_warning_s = self._next_look_up_s = 0.0
 
@@ -113,11 +117,13 @@ class Uploader:
             if scan.is_unsure:
                 await self._strike_saved_from_lost(scan, settings)
             if (taken := scan.counts["projections"]) < settings.angles and not scan.may_lack_its_last:
-                await self._retrying(lambda: self._client.finish(scan.name, taken))
+                await self._finish(scan, taken)
             for kind in filter(scan.was_stopped_before, FRAME_KINDS[:2]):
                 if not await self._stand_in_for(scan, kind, settings):
                     break
         except Problem as problem:
+            if problem.status >= 500:  # Such as a certificate that has expired. Only the operator can mend that.
+                raise _NotNowError(problem, _LONGEST_WAIT_S, is_worth_waiting=False) from problem
             if scan.ended and not (scan.settings or any(self._spool.buffer.holds(it) for *_, it in scan.unsaved())):
                 self._report.vanished(scan)
                 return self._forget(scan)
@@ -130,9 +136,17 @@ class Uploader:
             await self._changed.until(lambda: self._drop_frames(scan) or None)
             self._report.abandoned(scan, problem.detail)
         else:
-            self._report.delivered(scan)
+            self._report.delivered(scan, self._beyond_the_end.pop(id(scan), 0))
         self._forget(scan)
         return self._spool.state.lenders.add(scan, is_unwanted, self._scans)
+
+    async def _finish(self, series: LiveScan, taken: int) -> None:
+        try:
+            await self._retrying(lambda: self._client.finish(series.name, taken))
+        except Problem as problem:
+            if problem.code != "conflict":
+                raise
+            log.warning("%s: It had %d projections. %s", series.name, taken, problem)
 
     async def _stand_in_for(self, series: LiveScan, kind: FrameKind, settings: ScanSettings) -> bool:
         """The series was stopped before its only flats or darks, and all its volumes would wait for them for ever.
@@ -146,6 +160,8 @@ class Uploader:
             find = functools.partial(find_stand_ins, self._client, self._spool, series, kind)
             series.lenders[kind], series.lent_parts[kind] = await self._borrowing(find, series)
         except Problem as problem:
+            if not is_verdict(problem):
+                raise
             log.warning("%s, and is cancelled. %s", stopped, problem)
             await self._retrying(lambda: self._client.cancel(series.name))
             return False
@@ -185,6 +201,8 @@ class Uploader:
             try:
                 return await self._open_with(scan, choices)
             except Problem as problem:
+                if not is_verdict(problem):
+                    raise
                 log.warning("%s: %s Trying the options of this start.", scan.name, problem)
         return await self._open_with(scan, attempts[-1])
 
@@ -349,6 +367,8 @@ class Uploader:
         except _NotNowError as reason:
             return reason
         except Problem as problem:
+            if not is_verdict(problem):
+                return _NotNowError(problem, _LONGEST_WAIT_S, is_worth_waiting=False)
             log.warning("%s: Cannot copy the %s of %s. %s", scan.name, kind, scan.lenders[kind], problem)
             slots = scan.lost.setdefault(_NOT_LENT, [])
             slots += [(kind, index) for index in range(settings.count(kind)) if (kind, index) not in slots]
@@ -364,16 +384,13 @@ class Uploader:
         serial, buffer = scan.placed[kind][index], self._spool.buffer
         assert serial is not None and scan.settings
         if kind in scan.lenders:
-            scan.placed[kind][index] = None
-            self._spool.state.assembly.aside.append(Aside(f"{scan.name}/unused-{kind}", index, serial))
-            self._changed.ring()
-            return
+            return self._set_aside(scan, kind, index, serial, "unused")
         try:
             packed = await buffer.get(serial)
         except OSError as error:
             errors.append(error)
             self._changed.ring()
-            return
+            return None
         try:
             if packed is not None:
                 await self._put(scan, kind, index, packed)
@@ -383,14 +400,21 @@ class Uploader:
             self._report.refused(str(error))
             scan.lose(DAMAGED, kind, index)
         except Problem as problem:
+            if problem.code == "finished":
+                self._beyond_the_end[id(scan)] += 1
+                return self._set_aside(scan, kind, index, serial, "later")
             if problem.code != "conflict":
                 raise
             scan.lose(_DIFFERS, kind, index)
-            self._spool.state.assembly.aside.append(Aside(f"{scan.name}/differing-{kind}", index, serial))
-            self._changed.ring()
-            return
+            return self._set_aside(scan, kind, index, serial, "differing")
         buffer.release(serial, "lost" if scan.placed[kind][index] is None else "saved")
         scan.placed[kind][index] = None
+        return None
+
+    def _set_aside(self, scan: LiveScan, kind: FrameKind, index: int, serial: int, word: str) -> None:
+        scan.placed[kind][index] = None
+        self._spool.state.assembly.aside.append(Aside(f"{scan.name}/{word}-{kind}", index, serial))
+        self._changed.ring()
 
     async def _put(self, scan: LiveScan, kind: FrameKind, index: int, packed: Packed) -> None:
         """Stores unpack Dectris's usual codec. If they refuse a frame, unpacking it here shows any damage."""
@@ -430,6 +454,8 @@ class Uploader:
         try:
             await self._retrying(lambda: self._client.frame(scan.name, kind, index, settings))
         except Problem as problem:
+            if not is_verdict(problem):
+                raise
             if problem.code != "not_saved":
                 log.warning("%s: Cannot tell whether %s %d is saved. %s", scan.name, kind, index, problem)
             return False

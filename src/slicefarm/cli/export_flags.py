@@ -44,31 +44,26 @@ class Form:
         shape = self.crop, self.bin, self.unit, self.volumes, self.ngff
         return await plan_export(client, what, out, self.bits, self.grey_range, *shape)
 
-    async def is_written(self, client: "AsyncClient", scan: str, out: Path) -> bool:
-        """Its pixels are not read, so any grey range counts for percentiles."""
-        from slicefarm.export.draft import finished_request
+    async def written(self, client: "AsyncClient", scan: str, out: Path) -> "Metadata | None":
+        """If `out` is this very export already. Its pixels are not read."""
+        from slicefarm.export.draft import finished_export
 
-        if not (found := finished_request(out)) or self.frames:
-            return False
-        request, _ = await self.plan(client, scan, out)
-        return found == (replace(request, grey_range=found.grey_range) if self.percentiles else request)
+        return None if self.frames else finished_export(out, (await self.plan(client, scan, out))[0], self.percentiles)
 
     async def write(
         self, client: "AsyncClient", what: "str | Stack", out: Path, show: "OnProgress", values: "Values | None" = None
     ) -> "Metadata":
         """The grey range is that of `values`, if those are given."""
         from slicefarm.export import export_frames_async
-        from slicefarm.export.ranges import Values
         from slicefarm.export.slices import write_export
 
         if self.frames:
             assert isinstance(what, str)
             return await export_frames_async(client, what, out, show, volumes=self.volumes)
         request, recipe = await self.plan(client, what, out)
-        if self.percentiles and values is None:
-            await (values := Values(self.percentiles)).add(client, request, recipe)
-        request = request if values is None else replace(request, grey_range=values.grey_range())
-        return await write_export(client, request, recipe, out, show)
+        if values is None:
+            return await write_export(client, request, recipe, out, show, self.percentiles)
+        return await write_export(client, replace(request, grey_range=values.grey_range()), recipe, out, show)
 
 
 def export_flags(prefix: str = "--") -> Command:

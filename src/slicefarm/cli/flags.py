@@ -2,7 +2,9 @@
 
 import functools
 import inspect
+import json
 import re
+import shlex
 from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 from typing import Annotated, Any
@@ -10,14 +12,24 @@ from typing import Annotated, Any
 import msgspec
 import typer
 
-from slicefarm.cli.settings import in_file, in_turn, of_scan
+from slicefarm.cli.settings import in_file, in_turn, of_scan, replaced_by
 from slicefarm.model.errors import invalid
 from slicefarm.model.metadata import ScanMetadata
-from slicefarm.model.processing import FRAMES, QUANTITIES, RECIPE, SETTINGS, Numbers, can_be_swept
+from slicefarm.model.processing import (
+    FRAMES,
+    QUANTITIES,
+    RECIPE,
+    SETTINGS,
+    Numbers,
+    Processing,
+    can_be_swept,
+    with_number,
+)
 from slicefarm.model.selection import numbers_in
 from slicefarm.model.steps import Step
 
 Command = Callable[..., Any]
+_NUMBER = "NUMBER"
 
 Rows = Annotated[
     str | None, typer.Option(metavar="FIRST:STOP", help="Only these detector rows, from FIRST to before STOP.")
@@ -69,6 +81,7 @@ def recipe_flags(without: Collection[str] = (), lists: bool = False, renamed: Ma
         return in_turn(
             of_scan(like, context.params.get("cluster"), without) if like else {},
             in_file(settings, without) if settings else {},
+            replaced_by(context.params),
             {name: _read(name, value) for name, value in flags.items() if value is not None},
             _varied(vary) if vary else {},
         )
@@ -161,6 +174,35 @@ def flag_of(name: str) -> str:
     """Of a setting, or of one of its numbers, such as `beam_hardening.2`."""
     setting = name.partition(".")[0]
     return "--" + {"steps": "step", "shifts_px": "shifts"}.get(setting, setting).replace("_", "-")
+
+
+def flags_for(settings: Processing, name: str) -> str:
+    """What to type for one picture of a sweep of `name`. A flag gives a whole setting, and so all its other numbers."""
+    setting, _, place = name.partition(".")
+    words = [flag_of(name), _NUMBER]
+    if setting == "beam_hardening":
+        factors = with_number(settings, name, 1)[setting]
+        words[1] = ",".join(_NUMBER if power == int(place) else repr(it) for power, it in enumerate(factors, 1))
+    elif setting == "steps":
+        words = []
+        for step in settings.own_steps:
+            own = {key: _NUMBER if f"{step.name}.{key}" == place else _toml(it) for key, it in step.values.items()}
+            words += [flag_of(name), f"{step.name}:{_toml_pairs(own)}".removesuffix(":")]
+    return shlex.join(words)
+
+
+def _toml(value: object) -> str:
+    if isinstance(value, dict):
+        return f"{{{_toml_pairs({key: _toml(it) for key, it in value.items()})}}}"
+    return (
+        f"[{','.join(map(_toml, value))}]" if isinstance(value, list | tuple) else json.dumps(value, ensure_ascii=False)
+    )
+
+
+def _toml_pairs(texts: Mapping[str, str]) -> str:
+    return ",".join(
+        f"{key if re.fullmatch('[A-Za-z0-9_-]+', key) else _toml(key)}={text}" for key, text in texts.items()
+    )
 
 
 def _varied(text: str) -> dict[str, tuple[float, ...]]:

@@ -13,7 +13,7 @@ import numpy as np
 import typer
 
 from slicefarm import engine
-from slicefarm.cli.flags import flag_of, row_range
+from slicefarm.cli.flags import flags_for, row_range
 from slicefarm.cli.progress import progress_bars
 from slicefarm.cli.reports import printable, tell, warn
 from slicefarm.local.computation import Computation, shape_of
@@ -77,7 +77,8 @@ class Reconstruction:
             _write_recipe(npy, made := self._here.recipe(settings, sweep, search, flaws[0], Report()))
             pictures.save_all(npy)
         self._tell(made)
-        typer.echo(f"{folder} has a picture of each. Pick the best, and give its number with {flag_of(sweep.name)}.")
+        flags = flags_for(settings, sweep.name)
+        typer.echo(f"{folder} has a picture of each. Pick the best, and put its number in `{flags}`.")
 
     @contextlib.contextmanager
     def _npy(self, for_sweep: bool, size_bytes: int = 0) -> Iterator[Path]:

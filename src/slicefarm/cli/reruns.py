@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from slicefarm.cli.batches import NAME, Batch, matching, own_name, say
 from slicefarm.cli.connecting import Json, Scan, connected
-from slicefarm.cli.flags import Rows, flag_of, metadata_flag, recipe_flags, row_range, take_list, takes
+from slicefarm.cli.flags import Rows, flags_for, metadata_flag, recipe_flags, row_range, take_list, takes
 from slicefarm.cli.reports import warn
 from slicefarm.model.api import ScanStatus
 from slicefarm.model.errors import Problem, invalid
@@ -165,13 +165,15 @@ async def sweep(
         with progress_bars() as bars:
             done = await _run_again(client, whole, name, asked, bars)
             await pictures.save_scan(client, done.name, counter(bars, "Pictures"))
+        flags = flags_for((await client.recipe(done.name)).settings, planned.name)
     finally:
         if not keep_as:
             await _remove(client, name)
+    others = ", with the other settings that you gave here" * bool(recipe or incomplete)
     what = f"values of {planned.setting}" if planned.setting else "centres"
     typer.echo(
         f"{folder} holds row {row} at {len(planned.numbers)} {what}, from {planned.numbers[0]:g} to "
-        f"{planned.numbers[-1]:g}. Pick the best, and give its number to `slicefarm rerun {flag_of(planned.name)}`."
+        f"{planned.numbers[-1]:g}. Pick the best, and put its number in `slicefarm rerun {flags}`{others}."
     )
 
 

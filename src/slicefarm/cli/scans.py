@@ -226,7 +226,7 @@ def submit(
         warn(source.settings.notes)
         reuse = await vetted(client, scan, source, asked, choices.trust_angles)
         if dry_run:
-            settings = await declared_settings(client, scan, source, reuse)
+            settings = await declared_settings(client, scan, source, reuse, choices)
             if (tail_s := await client.dry_run(scan, settings)) is None:
                 typer.echo(f"{scan} exists with these settings. Nothing was sent.")
             else:

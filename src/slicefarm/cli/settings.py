@@ -1,17 +1,19 @@
 """Settings that come from elsewhere: a TOML file, a saved recipe, or another scan."""
 
-import functools
+import logging
 import tomllib
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from slicefarm.model.errors import invalid
+from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.processing import FRAMES, SETTINGS, Changes, Numbers, given, merged, require_known, require_within
 from slicefarm.model.recipe import Recipe
 from slicefarm.net.event_loop import run_loop
+
+log = logging.getLogger(__name__)
 
 _MOST_BYTES = 1 << 26
 _OF_ITS_FRAMES = {
@@ -22,12 +24,25 @@ _OF_ITS_FRAMES = {
 }
 _OFF = {"paganin": 0.0, **dict.fromkeys(("distortion", "beam_hardening", "steps"), ())}
 """A recipe has None for these, which would leave them as they are in a re-run."""
+_STAND_INS = {
+    "center_from": ("center", "center_guess"),
+    "around": ("center",),
+    "flats_from": ("closing_flats",),
+    "flat_value": ("closing_flats",),
+}
 
 
 def in_turn(*sources: dict[str, Any]) -> dict[str, Any]:
-    """Each overrides those before it."""
-    settings = functools.reduce(merged, sources)
+    """Each overrides those before it. None takes a setting away, and so does a later guess a centre."""
+    settings: dict[str, Any] = {}
+    for source in sources:
+        settings = merged(settings, {"center": None} | source if source.get("center_guess") is not None else source)
     return {name: settings[name] for source in sources for name in source if settings[name] is not None}
+
+
+def replaced_by(flags: Mapping[str, Any]) -> dict[str, None]:
+    """A source for `in_turn`, from those of a command's flags that are no settings but stand in for some."""
+    return {name: None for flag, names in _STAND_INS.items() if flags.get(flag) is not None for name in names}
 
 
 def in_file(path: Path, without: Collection[str]) -> dict[str, Any]:
@@ -45,7 +60,7 @@ def in_file(path: Path, without: Collection[str]) -> dict[str, Any]:
         raise invalid(f"{path} is not UTF-8 text. Save it as that.") from None
     except (tomllib.TOMLDecodeError, msgspec.DecodeError, RecursionError) as error:
         raise invalid(f"{path} has neither settings in TOML nor, as .json, a recipe: {error}") from None
-    return _of_recipe(recipe, _was_center_given(recipe), without)
+    return _of_recipe(path, recipe, _was_center_given(recipe), without)
 
 
 def of_scan(scan: str, cluster: Path | str | None, without: Collection[str]) -> dict[str, Any]:
@@ -54,11 +69,15 @@ def of_scan(scan: str, cluster: Path | str | None, without: Collection[str]) -> 
 
     async def ask() -> dict[str, Any]:
         async with AsyncClient.from_file(cluster) as client:
-            recipe = chose_center = await client.recipe(scan)
-            if (origin := recipe.origin) and origin.asked.center is None and not origin.asked.sweep:
-                source = await name_now(client, origin.scan, origin.scan_id)
-                chose_center = await client.recipe(source) if source else recipe
-        return _of_recipe(recipe, not recipe.search and _was_center_given(chose_center), without)
+            recipe = await client.recipe(scan)
+            if (was_given := _was_center_given(recipe)) is None and (origin := recipe.origin):
+                try:
+                    source = await name_now(client, origin.scan, origin.scan_id)
+                    was_given = _was_center_given(await client.recipe(source))
+                except Problem as problem:
+                    if problem.code not in ("deleted", "unknown_scan"):
+                        raise
+        return _of_recipe(scan, recipe, was_given, without)
 
     return run_loop(ask())
 
@@ -82,15 +101,23 @@ def _named(path: Path, table: dict[str, Any], without: Collection[str]) -> dict[
     return settings
 
 
-def _was_center_given(recipe: Recipe) -> bool:
-    """A re-run does not record how its original came by the centre."""
-    is_rerun = recipe.origin and recipe.origin.scan_id
-    return recipe.origin.asked.center is not None if recipe.origin and is_rerun else not recipe.search
+def _was_center_given(recipe: Recipe) -> bool | None:
+    """And not searched for, by this scan or by one that it is a re-run of. None if that is not recorded."""
+    if recipe.search or recipe.settings.center is None:
+        return False
+    if not (origin := recipe.origin) or not origin.scan_id or origin.asked.center is not None:
+        return True
+    return None if origin.had_center is msgspec.UNSET else origin.had_center
 
 
-def _of_recipe(recipe: Recipe, with_center: bool, without: Collection[str]) -> dict[str, Any]:
+def _of_recipe(name: object, recipe: Recipe, with_center: bool | None, without: Collection[str]) -> dict[str, Any]:
     if recipe.origin and recipe.origin.asked.sweep:
         raise invalid("A sweep has several values of one setting. Take the settings of a re-run with the best one.")
+    if with_center is None and "center" not in without:
+        text = (
+            "%s does not say whether its centre was searched for, so that is not passed on. To use it, add --center %s."
+        )
+        log.warning(text, name, recipe.settings.center)
     settings = _OFF | given(recipe.settings)
     if settings["remove_rings"]:
         settings = {"ring_strength": 1.0, "ring_method": "average"} | settings

@@ -3,7 +3,8 @@
 import fnmatch
 import glob
 import hashlib
-from dataclasses import dataclass
+import itertools
+from dataclasses import dataclass, replace
 from os.path import realpath  # Unlike `Path.resolve`, it takes a link that leads in a circle.
 from pathlib import Path, PurePath
 from typing import TYPE_CHECKING, Annotated, Any
@@ -18,7 +19,7 @@ from slicefarm.cli.reports import printable
 from slicefarm.cli.scans import Sending, file_flags, sending_flags
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.metadata import ScanMetadata
-from slicefarm.model.paths import is_dir
+from slicefarm.model.paths import at_home, is_dir
 from slicefarm.model.scan import MAX_NAME_LENGTH, scan_name
 from slicefarm.net.event_loop import run_loop
 
@@ -38,6 +39,8 @@ class _Exports:
     def check(self) -> None:
         from slicefarm.export.formats import format_of
 
+        if self.form.ngff and not any(self._form_for(Path(template)).ngff for template in self.templates):
+            raise invalid("--ngff is for an --export that ends in .zarr.")
         for template in self.templates:
             if NAME not in template:
                 raise invalid(f"--export {template} would be the same for all scans. Put {NAME} in it.")
@@ -75,24 +78,32 @@ class _Exports:
 
     def _inside(self, template: str) -> tuple[str, ...]:
         """Its path from the watched folder, if it is in there."""
-        out, folder = Path(template).expanduser().resolve(), self.folder.resolve()
+        out, folder = at_home(template).resolve(), self.folder.resolve()
         return out.relative_to(folder).parts if out.is_relative_to(folder) else ()
 
-    async def write(self, client: "AsyncClient", scan: str, unasked: list[str]) -> list[str]:
-        """An export that is there stays. No new one is made of a scan that has something `unasked`."""
+    def _form_for(self, out: Path) -> Form:
+        from slicefarm.export.formats import format_of
+        from slicefarm.export.formats.ome_zarr import OmeZarr
+
+        return self.form if format_of(out) is OmeZarr else replace(self.form, ngff=None)
+
+    async def write(self, client: "AsyncClient", scan: str, unasked: list[str]) -> dict[str, list[str]]:
+        """Each with its warnings. One that is there stays. No new one is made of a scan with something `unasked`."""
         from slicefarm.export.draft import is_export
         from slicefarm.export.metadata import unwatched
 
-        paths = [filled(template, scan.partition("/")[2]) for template in self.templates]
-        for out in map(Path, paths):
-            if not await self.form.is_written(client, scan, out):
-                if unasked and not is_export(out):
+        warnings = {}
+        for path in (filled(template, scan.partition("/")[2]) for template in self.templates):
+            form = self._form_for(out := Path(path))
+            if not (metadata := await form.written(client, scan, out)):
+                if unasked and not is_export(at_home(out)):
                     raise invalid(
                         f"{scan} was sent with other flags, and has {' and '.join(unasked)}, so {out} is not written. "
                         "Use `slicefarm export` for the scan as it is, or `slicefarm rerun` first to change it."
                     )
-                await self.form.write(client, scan, out, unwatched)
-        return paths
+                metadata = await form.write(client, scan, out, unwatched)
+            warnings[path] = metadata.warnings
+        return warnings
 
 
 @takes(
@@ -184,7 +195,8 @@ async def _finish(client: "AsyncClient", scan: str, exports: _Exports, unasked: 
     paths = await exports.write(client, scan, unasked)
     lines = [f"{scan} is complete, and exported to {' and '.join(paths)}." if paths else f"{scan} is complete."]
     lines += [f"It was sent with other flags, and has {' and '.join(unasked)}."] * bool(unasked)
-    return "\n  Warning: ".join(map(printable, lines + status.warnings))
+    warnings = dict.fromkeys(itertools.chain(status.warnings, *paths.values()))
+    return "\n  Warning: ".join(map(printable, [*lines, *warnings]))
 
 
 def _pattern(template: str) -> str:

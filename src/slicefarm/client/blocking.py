@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from slicefarm.client.access import load_access
 from slicefarm.client.asynchronous import PATIENCE_S, AsyncClient
 from slicefarm.client.regions import LazyVolume, volume_shape
+from slicefarm.client.scans import CALLER
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.looking import Box, box_in, dtype_of, grey_of
 from slicefarm.model.scan import volume_name
@@ -164,8 +165,10 @@ class Client:
 
     def _run(self, work: Coroutine[Any, Any, T]) -> T:
         tasks: list[asyncio.Task[Any] | None] = []
+        caller = threading.get_ident()
 
         async def call() -> T:
+            CALLER.set(caller)
             tasks.append(asyncio.current_task())
             return await work
 

@@ -11,8 +11,10 @@ async def name_now(client: Scans, name: str, scan_id: str) -> str:
         if (await client.recipe(name)).id == scan_id:
             return name
     except Problem as problem:
-        if problem.code != "deleted" or not await _exists(client, name_if_taken(name, scan_id)):
+        if problem.code != "deleted":
             raise
+        if not await _exists(client, name_if_taken(name, scan_id)):
+            raise Problem(410, "deleted", f"This re-run's frames were those of {name!r}, which was deleted.") from None
     return name_if_taken(name, scan_id)
 
 

@@ -18,7 +18,7 @@ from slicefarm.client.early import EarlyParts, rest_of_slice
 from slicefarm.client.endpoints import Endpoints
 from slicefarm.client.packed import Fetcher
 from slicefarm.client.retries import Retrier
-from slicefarm.client.scans import Scans
+from slicefarm.client.scans import NEVER, Scans
 from slicefarm.client.volumes import POLL_S, SliceReader, require_hope
 from slicefarm.engine.sums_memory import aligned
 from slicefarm.model.api import PartLinks, ScanStatus
@@ -47,7 +47,7 @@ class Reading(Scans):
                 try:
                     return await rest_of_slice(row, early.so_far(row) if early else Assembly(), fetcher)
                 except Problem as problem:
-                    if problem.code != "not_final":
+                    if problem.code != "not_final" or problem.extra.get(NEVER):
                         raise
                     refusal = problem
         raise refusal

@@ -16,6 +16,11 @@ log = logging.getLogger(__name__)
 _QUIET_S = 5.0  # A takeover is over sooner, and needs no comment.
 
 
+def is_verdict(problem: Problem) -> bool:
+    """Whether it is about what was asked. Any other tells of the way, an old token or the cluster, and may pass."""
+    return problem.status in (403, 404, 409, 410, 413, 422)
+
+
 def pause_s(failing_s: float) -> float:
     """Before a retry. It doubles up to 0.1 s, which meets a takeover, and later grows to a second.
 

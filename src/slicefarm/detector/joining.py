@@ -25,7 +25,7 @@ from slicefarm.model.records import digest_of
 from slicefarm.model.scan import FrameKind, ScanSettings
 from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.comparison import digest_of_pixels, digests_of
-from slicefarm.sources.files.plans import NO_MATTER, unlike
+from slicefarm.sources.files.plans import NO_MATTER, SPELLED_FREELY, unlike
 from slicefarm.sources.source import Pixels
 
 _ASKED_AT_ONCE = 64
@@ -57,7 +57,7 @@ def declarations(
     """What this file's scan may have been declared with. A recipe also has what the cluster has found out since."""
     if unlike(begun, own, jitters):
         return
-    own = replace(own, **{name: getattr(begun, name) for name in NO_MATTER})
+    own = replace(own, **{name: getattr(begun, name) for name in {*NO_MATTER, *SPELLED_FREELY}})
     is_assumed = begun.center is not None and own.center_guess == (own.columns - 1) / 2
     for each in [own, replace(own, center_guess=UNSET)] if is_assumed else [own]:
         yield each

@@ -16,12 +16,11 @@ import functools
 import logging
 import time
 from collections.abc import Awaitable, Callable
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, astuple, dataclass
 from typing import TypeVar
 
 import msgspec
 import numpy as np
-from msgspec import UNSET
 
 from slicefarm.client import AsyncClient
 from slicefarm.client.reuse import Reuse
@@ -29,8 +28,10 @@ from slicefarm.detector.joining import (
     acquisition_in,
     acquisition_of,
     bound_to,
+    declarations,
     first_lit,
     is_of_every_frame,
+    lenders_of,
     saved_frames,
     take_over,
 )
@@ -38,17 +39,15 @@ from slicefarm.detector.schedule import Exposure, Frame, frames_of
 from slicefarm.detector.stream import FrameReader, stream
 from slicefarm.engine.check import check_scan, refuse_mixed_up_frames, refuse_wrong_angles, report_of
 from slicefarm.model.errors import Problem
-from slicefarm.model.metadata import joined
 from slicefarm.model.scan import FRAME_KINDS, MAX_DEADLINE_S, FrameKind, ScanSettings
-from slicefarm.sources.files.assembly import SOURCE_FILE, ZEROS_LAST
+from slicefarm.sources.files.choices import Choices
 from slicefarm.sources.files.comparison import Guard
 from slicefarm.sources.files.file_scan import FileScan
-from slicefarm.sources.files.named_frames import STRAYS
 from slicefarm.sources.source import Pixels, Source, read_frame
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
-_NOTHING = Reuse()
+_NOTHING, _NO_CHOICES = Reuse(), Choices()
 _VETTED = 5
 """Up to so many lent flats and darks are checked with the file's frames. One alone might be a bad one."""
 _READ_TWICE_BYTES = 1 << 30
@@ -109,7 +108,7 @@ async def send_file(
     except Problem as problem:
         if problem.code != "conflict":
             raise
-        settings = await declared_settings(client, scan, source, reuse)
+        settings = await declared_settings(client, scan, source, reuse, guard.choices if guard else _NO_CHOICES)
         is_new = await when_there_is_room(lambda: client.open(scan, settings, acquisition))
     await send_rounds(client, scan, source, settings, acquisition, is_new, on_acknowledged, readers, reuse, guard)
 
@@ -175,32 +174,32 @@ def _reader(source: Source, guard: Guard | None) -> FrameReader:
     return guard.read if guard else functools.partial(read_frame, source)
 
 
-async def declared_settings(client: AsyncClient, scan: str, source: Source, reuse: Reuse) -> ScanSettings:
-    """A scan that is begun keeps its file's path and its notes about the files beside it, since those may move."""
-    settings = await _own_settings(client, source, reuse)
+async def declared_settings(
+    client: AsyncClient, scan: str, source: Source, reuse: Reuse, choices: Choices = _NO_CHOICES
+) -> ScanSettings:
+    """A scan that is begun keeps all that makes no difference to its slices, whoever began it."""
+    own = await _own_settings(client, source, reuse)
     try:
-        begun = (await client.recipe(scan)).settings
+        begun = await client.recipe(scan)
     except Problem as problem:
         if problem.code not in ("unknown_scan", "deleted"):
             raise
-        return settings
-    if not begun.metadata:  # As with any that 0.8.0 began.
-        settings = msgspec.structs.replace(settings, metadata=UNSET)
-    elif SOURCE_FILE in begun.metadata:
-        source_file = {SOURCE_FILE: begun.metadata[SOURCE_FILE]}
-        settings = msgspec.structs.replace(settings, metadata=joined(settings.metadata, source_file))
-    own = [note for note in settings.notes if not _may_differ(note)]
-    notes = tuple(note for note in begun.notes if note in own or _may_differ(note))
-    return msgspec.structs.replace(settings, notes=notes) if set(own) <= set(notes) else settings
+        return own
+    lacks_metadata = choices.metadata and not begun.settings.metadata
+    if lacks_metadata or astuple(lenders_of(begun)) != (reuse.center_from, reuse.flats_from, reuse.darks_from):
+        return own
+    for settings in declarations(begun.settings, own, choices, source.jitters if isinstance(source, FileScan) else {}):
+        try:
+            await client.dry_run(scan, settings)
+            return settings
+        except Problem as problem:
+            if problem.code != "conflict":
+                raise
+    return own
 
 
 async def _own_settings(client: AsyncClient, source: Source, reuse: Reuse) -> ScanSettings:
     return msgspec.structs.replace(await reuse.settings(client, source.settings), deadline_s=MAX_DEADLINE_S)
-
-
-def _may_differ(note: str) -> bool:
-    """0.7.0 did not write the last."""
-    return note.startswith(STRAYS) or note == ZEROS_LAST
 
 
 async def vet_frames(client: AsyncClient, source: Source, packed: bool, reuse: Reuse, trust_angles: bool) -> None:

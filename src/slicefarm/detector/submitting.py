@@ -38,6 +38,7 @@ async def vetted(client: AsyncClient, scan: str, source: FileScan, asked: Reuse,
 
 
 async def submit(client: AsyncClient, path: Path, scan: str, keywords: dict[str, Any]) -> ScanStatus:
+    client = client.apart()
     asked = Reuse(**{name: keywords.get(name) for name in _REUSE})
     choices = with_reuse(choices_of(keywords, _REUSE), asked)
     with contextlib.ExitStack() as opened:

@@ -5,6 +5,7 @@ else the first that is free. So an attempt may be cut short and repeated, and a 
 
 Comparing means reading the whole file. A note in the user's cache spares that while the file stays as it is.
 Another says who cancelled a scan. Without it, a cancelled scan that matches its file is taken for the user's wish.
+A third has a scan's first projection. Without it, a file that has a deleted scan's name is taken for that scan's.
 """
 
 import asyncio
@@ -22,9 +23,10 @@ from msgspec.structs import fields, replace
 
 from slicefarm.blobs.protocol import Link
 from slicefarm.client import AsyncClient
+from slicefarm.client.retries import is_verdict
 from slicefarm.client.reuse import Reuse
 from slicefarm.detector.following import Follower, half_retaken, written_s
-from slicefarm.detector.joining import lenders_of
+from slicefarm.detector.joining import acquisition_of, first_lit, lenders_of
 from slicefarm.detector.schedule import Frame, frames_of
 from slicefarm.detector.submission import reuse_for
 from slicefarm.detector.watching import Needs, Phase
@@ -128,7 +130,7 @@ class Unattended:
                 if state == _FREE and deleted:
                     return deleted
                 if state == _DELETED:
-                    deleted = scan
+                    deleted = deleted if await self._was_of_another(guard, scan) else scan
                     continue
                 if deleted and await self._source_file(scan) in ("", os.path.realpath(self._growing.path)):
                     deleted = None  # This file has had a later scan.
@@ -145,6 +147,7 @@ class Unattended:
                     if state not in (_FREE, *_UNFINISHED) or await self._sends(guard, scan):
                         then = _Sent.read(await self._note(scan)).flags
                         unasked = [] if then == now.flags or state == _FREE else await self._unasked(guard, scan, then)
+                        _write(_notes_folder() / _name_note(scan), await _first_digest(guard))
                         self.unasked = unasked if state in _WHOLE else []
                         await self._write_note(scan, " ".join(now._replace(flags=_OTHER) if unasked else now))
                         return scan
@@ -155,6 +158,11 @@ class Unattended:
                 if state == "stalled" or (state in _UNFINISHED and not is_its and await self._began(scan)):
                     await self._give_up(guard.source, scan)
         raise AssertionError("the names never end")
+
+    async def _was_of_another(self, guard: Guard, scan: str) -> bool:
+        """For a scan that was deleted or has expired. Only a note can still tell."""
+        noted = _read(_notes_folder() / _name_note(scan))
+        return bool(noted) and noted != await _first_digest(guard)
 
     async def _unasked(self, guard: Guard, scan: str, earlier_flags: str) -> list[str]:
         """In words. Without a note of `earlier_flags`, flats that a flag names may just have been taken anew."""
@@ -213,7 +221,7 @@ class Unattended:
         try:
             reuse = await reuse_for(self._client, scan, lenders)
         except Problem as problem:  # Its lender is gone or out of this token's reach, so it may not be carried on.
-            if lenders == self._reuse or problem.status == 503:
+            if lenders == self._reuse or not is_verdict(problem):
                 raise
             reuse = await reuse_for(self._client, scan, self._reuse)
         choices = replace(self._growing.choices, reused=frozenset(reuse.lenders))
@@ -331,17 +339,35 @@ class Unattended:
         return os.path.realpath(str(path)) if path else ""
 
     async def _note(self, scan: str) -> str:
-        path = await self._note_path(scan)
-        with contextlib.suppress(OSError):
-            return path.read_text(errors="replace")
-        return ""
+        return _read(await self._note_path(scan))
 
     async def _write_note(self, scan: str, text: str) -> None:
-        path = await self._note_path(scan)
-        with contextlib.suppress(OSError):
-            path.parent.mkdir(parents=True, exist_ok=True)
-            path.write_text(text)
+        _write(await self._note_path(scan), text)
 
     async def _note_path(self, scan: str) -> Path:
-        name = quote((await self._client.recipe(scan)).id, safe="")
-        return Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "slicefarm/watched", name).expanduser()
+        return _notes_folder() / quote((await self._client.recipe(scan)).id, safe="")
+
+
+def _notes_folder() -> Path:
+    return Path(os.environ.get("XDG_CACHE_HOME") or "~/.cache", "slicefarm/watched").expanduser()
+
+
+def _name_note(scan: str) -> str:
+    """It goes by the name, since a deleted scan's id cannot be asked for."""
+    return f"first-{digest_of(scan.encode())}"
+
+
+async def _first_digest(guard: Guard) -> str:
+    return acquisition_of(await asyncio.to_thread(first_lit, guard.read, guard.source.settings))
+
+
+def _read(note: Path) -> str:
+    with contextlib.suppress(OSError):
+        return note.read_text(errors="replace")
+    return ""
+
+
+def _write(note: Path, text: str) -> None:
+    with contextlib.suppress(OSError):
+        note.parent.mkdir(parents=True, exist_ok=True)
+        note.write_text(text)

@@ -24,7 +24,7 @@ from slicefarm.export.formats.volume import Volume
 from slicefarm.export.metadata import GreyRange, Metadata, Request
 from slicefarm.export.pieces import Receipt, checksum_of, read_back
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.paths import exists, is_dir, locked
+from slicefarm.model.paths import at_home, exists, is_dir, locked
 from slicefarm.model.recipe import SOFTWARE
 from slicefarm.sources.companions import remove_recipe
 from slicefarm.sources.output import require_room, sync_result, whole_file
@@ -166,7 +166,7 @@ class Draft:
 def drafting(out: Path, request: Request, kind: type[Volume]) -> Iterator[Draft | Metadata]:
     """Yields the draft, which no other export can use meanwhile, or the metadata if OUT already is this very export."""
     with writing_to(out):
-        out = out.expanduser().resolve()
+        out = at_home(out).resolve()
         folder = out.parent / f"{out.name}.{_UNFINISHED}"
         if kind.is_folder and is_dir(out) and not exists(folder):
             folder = out / _UNFINISHED
@@ -213,11 +213,16 @@ def _finished(out: Path, request: Request, kind: type[Volume]) -> Metadata | Non
     return metadata
 
 
-def finished_request(out: Path) -> Request | None:
-    """What it holds, if it is a whole export with no draft left. Its pixels are not read."""
-    out = out.expanduser()
+def finished_export(out: Path, request: Request, percentiles: tuple[float, float] | None) -> Metadata | None:
+    """If OUT is whole, has no draft left, and is what an export with these would write. Its pixels are not read."""
+    out = at_home(out)
     with contextlib.suppress(OSError, LookupError, TypeError, msgspec.DecodeError):
-        return None if _has_draft(out) else format_of(out).read_metadata(out).request
+        found = format_of(out).read_metadata(out)
+        if percentiles and found.percentiles == percentiles:
+            request = msgspec.structs.replace(request, grey_range=found.request.grey_range)
+        elif percentiles:
+            return None
+        return found if found.request == request and not (found.is_outdated or _has_draft(out)) else None
     return None
 
 
@@ -235,7 +240,7 @@ def _has_draft(out: Path) -> bool:
 def unchanged(out: Path, metadata: Metadata, kind: type[Volume]) -> Metadata:
     """Reads back the pixels of an export that was found finished."""
     if metadata.checksum:
-        out = out.expanduser().resolve()
+        out = at_home(out).resolve()
         places = kind(metadata.request, metadata.recipe, metadata.grey_range).places(out)
         with ThreadPoolExecutor(_SYNCS) as pool:
             if checksum_of(pool.map(functools.partial(read_back, out), places)) != metadata.checksum:

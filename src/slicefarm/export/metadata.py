@@ -87,6 +87,8 @@ class Metadata(msgspec.Struct, frozen=True, kw_only=True):
     recipe: Recipe
     checksum: str | None = None
     """Of the stored pixels. The exports of 0.7.0 and earlier have none."""
+    percentiles: tuple[float, float] | None = None
+    """If the grey range was asked for as these of its own voxels."""
     exported_by: str | None = None
     """The release that wrote it, from 0.11.0 on. The recipe names the one that made the slices."""
 

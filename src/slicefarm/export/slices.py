@@ -10,6 +10,8 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, TypeVar, get_args
 
+import msgspec
+
 from slicefarm.blobs.pictures import tally_of
 from slicefarm.blobs.strips import Image
 from slicefarm.client import AsyncClient
@@ -21,6 +23,7 @@ from slicefarm.export.formats.ome_zarr import OmeZarr
 from slicefarm.export.formats.volume import Band, Volume
 from slicefarm.export.metadata import GreyRange, Metadata, Ngff, OnProgress, Request, metadata_of, unwatched
 from slicefarm.export.pieces import Receipt, is_intact, write_piece
+from slicefarm.export.ranges import Values
 from slicefarm.export.region import Unit, region_of
 from slicefarm.export.stack import Stack, depth_of
 from slicefarm.model.errors import invalid
@@ -50,16 +53,20 @@ async def export_slices_async(
     unit: Unit = "1/pixel",
     volumes: slice | None = None,
     ngff: Ngff | None = None,
+    grey_percentiles: tuple[float, float] | None = None,
 ) -> Metadata:
     """Writes every slice to `out`: an `.h5` or `.npy` file, a `.zarr` folder, or any other folder for a TIFF stack.
 
     It follows a scan that is still running. `out` appears once it is whole, and after any interruption the same call
-    carries on. 8 or 16 bits get a range that holds every value, unless `grey_range` names one. `crop` is as in
-    `numpy.s_[10:50, :, 100:400]`, and `bin` then averages cubes of that side. Of a series it writes all
+    carries on. 8 or 16 bits get a range that holds every value, unless `grey_range` or `grey_percentiles` names one.
+    `crop` is as in `numpy.s_[10:50, :, 100:400]`, and `bin` then averages cubes of that side. Of a series it writes all
     `volumes`, or a range of them.
     """
+    if grey_percentiles is not None and (bits == 32 or grey_range is not None):
+        raise invalid("grey_percentiles need 8 or 16 bits, and take the place of grey_range.")
+    percentiles = None if grey_percentiles is None else (float(grey_percentiles[0]), float(grey_percentiles[1]))
     asked = await plan_export(client, scan, out, bits, grey_range, crop, bin, unit, volumes, ngff)
-    return await write_export(client, *asked, Path(out), on_progress)
+    return await write_export(client, *asked, Path(out), on_progress, percentiles)
 
 
 async def plan_export(
@@ -103,13 +110,21 @@ async def plan_export(
 
 
 async def write_export(
-    client: AsyncClient, request: Request, recipe: Recipe, out: Path, on_progress: OnProgress
+    client: AsyncClient,
+    request: Request,
+    recipe: Recipe,
+    out: Path,
+    on_progress: OnProgress,
+    percentiles: tuple[float, float] | None = None,
 ) -> Metadata:
     kind = format_of(out)
+    if percentiles:
+        await (values := Values(percentiles)).add(client, request, recipe)
+        request = msgspec.structs.replace(request, grey_range=values.grey_range())
     with drafting(out, request, kind) as draft, ThreadPoolExecutor(_THREADS) as threads:
         if isinstance(draft, Metadata):
             return await asyncio.to_thread(unchanged, out, draft, kind)
-        return await _Export(client, request, recipe, kind, draft, threads, on_progress).run()
+        return await _Export(client, request, recipe, kind, draft, threads, on_progress).run(percentiles)
 
 
 def convert(slices: Image, recipe: Recipe, name: str, out: Path) -> None:
@@ -140,7 +155,7 @@ class _Export:
     threads: ThreadPoolExecutor
     on_progress: OnProgress
 
-    async def run(self) -> Metadata:
+    async def run(self, percentiles: tuple[float, float] | None) -> Metadata:
         self.on_progress(0, self._volume().slices)
         slabs, others = await self._write_in_one_grey_range(), [layer.scan for layer in self.request.stack[1:]]
         warnings = [f"{scan}: {text}" for scan in others for text in (await self.client.recipe(scan)).warnings]
@@ -151,6 +166,7 @@ class _Export:
         metadata = metadata_of(
             self.request, final_recipe, _receipts(slabs), self.draft.grey_range, _value_range(slabs), warnings
         )
+        metadata = msgspec.structs.replace(metadata, percentiles=percentiles)
         await self._in_thread(self._volume().describe, self.draft.root, metadata)
         await self._in_thread(self.draft.finish)
         return metadata

@@ -25,7 +25,7 @@ def array_document(shape: Sequence[int], chunks: Sequence[int], dtype: str, fill
 def multiscale(
     title: str,
     levels: Iterable[Sequence[int]],
-    corner: Sequence[int],
+    corner: Sequence[float],
     pixel_size_um: float | None,
     first_volume: int | None,
 ) -> dict[str, object]:

@@ -45,6 +45,13 @@ class OutputGeometry:
         return min(self.unbinned_slice_columns // self.bin, 2 * (self.columns // self.bin))
 
     @property
+    def slice_corner(self) -> tuple[float, float]:
+        """Where a slice begins, as (y, x) in the pixels of an unbinned one. Each has the axis on one of its own."""
+        whole, own = self.unbinned_slice_columns, self.slice_columns
+        y, x = (whole // 2 - k - (own // 2 - k) * self.bin - (self.bin - 1) / 2 for k in (1, 0))
+        return y, x
+
+    @property
     def knows_slice_columns(self) -> bool:
         """That of a full turn depends on its centre."""
         return self.center is not None or self.slice_width is not None or not self.is_full_turn

@@ -13,6 +13,8 @@ import stat
 from collections.abc import Iterator
 from pathlib import Path
 
+from slicefarm.model.errors import invalid
+
 _NOTHING_THERE = (errno.ENOENT, errno.ENOTDIR)
 
 
@@ -26,6 +28,14 @@ def is_file(path: Path) -> bool:
 
 def is_dir(path: Path) -> bool:
     return stat.S_ISDIR(_mode(path))
+
+
+def at_home(path: Path | str) -> Path:
+    """With `~` or `~user` at its start spelled out."""
+    try:
+        return Path(path).expanduser()
+    except RuntimeError:
+        raise invalid(f"{path} begins with the home of a user who is not known here.") from None
 
 
 def remove_folder(folder: Path) -> None:

@@ -222,7 +222,7 @@ else:
 def drop_repeats(settings: Changes) -> None:
     """From the lists of frames, as soon as they are decoded. No list that is kept is then longer than its scan."""
     for name, (kind, _) in SETTINGS.items():
-        if kind == Numbers and (numbers := getattr(settings, name)):
+        if kind == Numbers and (numbers := getattr(settings, name)) is not None:
             msgspec.structs.force_setattr(settings, name, tuple(dict.fromkeys(numbers)))
 
 

@@ -46,8 +46,9 @@ class Pyramid(msgspec.Struct, frozen=True, kw_only=True):
     is_sweep: bool = False
     bin: int = 1
     first_row: int = 0
+    corner: tuple[float, float] = (0, 0)
     size_um: float | None = None
-    """These three are about the detector's pixels."""
+    """These four are about the detector's pixels."""
 
     @property
     def levels(self) -> int:
@@ -101,7 +102,8 @@ class Pyramid(msgspec.Struct, frozen=True, kw_only=True):
     def _multiscale(self) -> dict[str, object]:
         levels = ([self.bin * n for n in (deep, wide, wide)] for deep, wide in map(self._bins, range(self.levels)))
         first = None if self.volumes is None else 0
-        return {"version": "0.4"} | ngff.multiscale(self.title, levels, (self.first_row, 0, 0), self.size_um, first)
+        corner = self.first_row, *self.corner
+        return {"version": "0.4"} | ngff.multiscale(self.title, levels, corner, self.size_um, first)
 
 
 def _no_such_key() -> Problem:

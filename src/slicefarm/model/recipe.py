@@ -298,6 +298,8 @@ class Origin(msgspec.Struct, frozen=True, kw_only=True):
     """An earlier re-run's centre, if this sweep tries others. A re-run that ends the sweep goes back to it."""
     volumes_before_sweep: int | msgspec.UnsetType = msgspec.UNSET
     """So it does to that one's number of volumes."""
+    had_center: bool | msgspec.UnsetType = msgspec.UNSET
+    """Whether that scan was declared with one. Re-runs of 0.11.0 and earlier do not say."""
 
     @property
     def volumes(self) -> int | None:

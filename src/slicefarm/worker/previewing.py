@@ -110,6 +110,8 @@ class _Order:
         job, settings, stand_ins = self.job, self.scan.settings, self.scan.stand_ins
         if not (job and self.added and job.projections and self.row in job.summed_rows):
             return None
+        if settings.helix and len(self.come) < 2:  # The row has not come into view.
+            return None
         if settings.center is None:
             return job if stand_ins and can_go_on(settings, with_found_center(settings, stand_ins.center)) else None
         return job if job.can_finish else None

@@ -88,6 +88,7 @@ async def give_guide(term: Term, request: web.Request) -> web.Response:
             declared_volumes=scan.declared.windowing.count,
             is_sweep=bool(scan.origin and scan.origin.asked.sweep),
             bin=settings.bin,
+            corner=settings.slice_corner,
             first_row=scan.origin.first_row // settings.bin * settings.bin if scan.origin else 0,
             size_um=settings.pixel_size_um,
         )

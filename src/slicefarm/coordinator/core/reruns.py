@@ -121,6 +121,7 @@ def plan_rerun(
         asked=asked,
         missing_frames=missing,
         lender_id=lender.id if lender else "",
+        had_center=source.declared.center is not None,
         before_sweep=kept if kept and _tries_centers(asked) else UNSET,
     )
     return settings, origin

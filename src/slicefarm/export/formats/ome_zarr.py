@@ -168,7 +168,8 @@ class OmeZarr(Volume):
         """z counts from detector row 0."""
         pixels, first = self.settings.bin * self.region.bin, self.volumes.start if self.request.volumes else None
         levels = ([pixels * factor for factor in self._factors(level)] for level in range(self._levels))
-        corner = [metadata.first_row, *(self.settings.bin * start for start in self.region.start[1:])]
+        across = zip(self.settings.slice_corner, self.region.start[1:], strict=True)
+        corner = [metadata.first_row, *(edge + self.settings.bin * start for edge, start in across)]
         return ngff.multiscale(self.request.title, levels, corner, self.settings.pixel_size_um, first)
 
     def _display(self, metadata: Metadata) -> dict[str, object]:

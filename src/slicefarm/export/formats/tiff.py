@@ -24,7 +24,7 @@ _STRAIGHT_LINE = 0  # ImageJ's number for the calibration c0 + c1 * level.
 
 
 class TiffStack(Volume):
-    pixel_files = rf"(volume_\d+/)?({INCOMPLETE}_)?(recon_\d+|sweep_\d+_[a-z_]+_-?[\d.]+(e[-+]\d+)?)\.tiff"
+    pixel_files = rf"(volume_\d+/)?({INCOMPLETE}_)?(recon_\d+|sweep_\d+_[\w.-]+_-?[\d.]+(e[-+]\d+)?)\.tiff"
     own_files = f"{pixel_files}|{re.escape(_METADATA)}"
 
     def pieces(self, slab: range, bands: Bands) -> Iterator[Piece]:

@@ -59,7 +59,7 @@ class Guard(contextlib.ExitStack):
     def __init__(self, path: Path, choices: Choices, by_bands: bool = False) -> None:
         """The files are stamped before they are read. A caller that reads `source` itself does so `by_bands`."""
         super().__init__()
-        self._path, self._choices = path, choices
+        self._path, self.choices = path, choices
         with reading(path):
             listing, reached, began_s = own_stamps(path), Stamps(), time.monotonic()
         with refusing_open_files(choices.stopped_early), stamping(reached):
@@ -86,7 +86,7 @@ class Guard(contextlib.ExitStack):
     def identity(self) -> str | None:
         """Only a reader of these very files, as they are now, has the same. None if their times cannot show that."""
         stamps = sorted(stamp.of_writes for stamp in self.stamps.values() if stamp)
-        encoded = msgspec.json.encode([stamps, self._choices], order="deterministic")
+        encoded = msgspec.json.encode([stamps, self.choices], order="deterministic")
         return None if self._is_in_doubt else digest_of(encoded)
 
     def read(self, kind: FrameKind, index: int) -> Pixels:
@@ -110,7 +110,7 @@ class Guard(contextlib.ExitStack):
         self._require_unwritten((earlier := self.source).files)
         self.close()  # HDF5 answers from its cache about a file that is open already.
         try:
-            self.source = self.enter_context(open_scan(self._path, self._choices))
+            self.source = self.enter_context(open_scan(self._path, self.choices))
             words = differences(self._settings, self._digests, self.source) or self._other_bands()
         except Problem as problem:
             raise self._changed(str(problem)) from problem

@@ -15,8 +15,10 @@ from slicefarm.sources.files.contents import AngleList, Contents
 _SAME_DEG = 1e-4
 """A planned angle changes by less when it is saved as a float32."""
 NEARLY_HALF_A_TURN_DEG = 160
-NO_MATTER = {"angles_deg", "notes", "metadata", "fps", "deadline_s"}
+NO_MATTER = {"angles_deg", "notes", "metadata", "fps", "deadline_s", "flats_last"}
 """Settings that may differ between like scans. The angles and the stage's place may do so only by rounding."""
+SPELLED_FREELY = {"ring_strength": 1, "paganin": 0, "closing_flats": 0}
+"""Each with the value that is the same as none."""
 _SAME_UM = 1
 _BLANKS = {"skip_flats", "skip_projections", "blank_projections"}
 """The cluster finds frames of zeros for itself."""
@@ -52,7 +54,7 @@ def unlike(planned: ScanSettings, found: ScanSettings, jitters: Mapping[str, flo
         is_assumed = planned.center_guess == assumed_center(found)
         apart |= {"center", "center_guess"} if is_assumed else {"center"}
     for name in planned.__struct_fields__:
-        was, has = (None if (value := getattr(one, name)) is UNSET else value for one in (planned, found))
+        was, has = _in_effect(planned, name), _in_effect(found, name)
         if name not in apart and was != has:
             words[name] = f"other {name}" if name == "shifts_px" else f"{name} {has} in place of {was}"
     then, now = planned.metadata or {}, found.metadata or {}
@@ -60,6 +62,15 @@ def unlike(planned: ScanSettings, found: ScanSettings, jitters: Mapping[str, flo
         if not _is_same(key, then.get(key), now.get(key), found.pixel_size_um or 0, jitters.get(key, 0)):
             words[f"metadata.{key}"] = f"{key} {now.get(key)!r} in place of {then.get(key)!r}"
     return words
+
+
+def _in_effect(settings: ScanSettings, name: str) -> object:
+    """None for each way to say what holds if nothing is said. The order of a list of frames means nothing."""
+    value, middle = getattr(settings, name), (settings.columns - 1) / 2
+    usual = SPELLED_FREELY | ({"center_guess": middle} if settings.center is None else {})
+    if value is UNSET or value == usual.get(name):
+        return None
+    return tuple(sorted(value)) if name.startswith(("skip_", "pick_")) else value
 
 
 def _is_same(key: str, one: object, other: object, pixel_um: float, jitter: float) -> bool:

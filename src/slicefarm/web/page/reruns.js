@@ -2,6 +2,7 @@
 
 import { Problem, scanLink, scanPath } from "./api.js";
 import { setMessage, setText, syncList } from "./dom.js";
+import { rowsLeft } from "./helix.js";
 import { Loop } from "./loop.js";
 import { column, counted, duration, wholeNumber } from "./numbers.js";
 import { addFields, asChosen } from "./settings.js";
@@ -23,6 +24,16 @@ function makeRivals(holder, ...names) {
   }
 }
 
+/** The server turns the first setting on with any of the others, so the form shows that. Unticking it takes their edits back. */
+function makeSwitch(holder, ...names) {
+  const [box, ...fields] = names.map((name) => holder.querySelector(`[data-setting=${name}]`));
+  for (const field of fields.filter(Boolean)) {
+    const { value } = field;
+    field.addEventListener("input", () => (box.checked ||= Boolean(field.value)));
+    box.addEventListener("input", () => box.checked || (field.value = value));
+  }
+}
+
 export class Reruns {
   #ui;
   #watch;
@@ -40,8 +51,9 @@ export class Reruns {
     this.#context = context;
     const { settings, origin } = watch.recipe;
     ui.sweepMiddle.max = ui.rerunCenter.max = settings.columns - 1;
-    this.#changedSettings = addFields(ui.rerunSettings, asChosen(watch.recipe), origin?.asked.sweep?.setting);
+    this.#changedSettings = addFields(ui.rerunSettings, asChosen(watch.recipe), origin?.asked.sweep?.setting?.split(".")[0]);
     makeRivals(ui.rerunSettings, "turn", "pick_projections");
+    makeSwitch(ui.rerunSettings, "remove_rings", "ring_strength", "ring_method");
     ui.rowButton.addEventListener("click", () => this.#send(() => this.#oneRow(), ui.rowError));
     if (watch.status.is_sweep) {
       ui.sweepForm.before(ui.rerunForm);
@@ -80,7 +92,9 @@ export class Reruns {
     this.#suggest(ui.rerunName, this.#freeName(isMoved ? `-c${ui.rerunCenter.value}` : "-rerun"));
     const obstacle = this.#obstacle;
     ui.sweepFields.disabled = ui.rerunFields.disabled = ui.rowButton.hidden = Boolean(obstacle);
-    const lacking = this.#lacksFrames ? "without the missing frames" : "";
+    const [first, stop] = this.#rowsLeft ?? [];
+    const anew = first ? `: rows ${first} to ${stop - 1}, counted from 0 again` : "";
+    const lacking = this.#lacksFrames ? `without the missing frames${anew}` : "";
     const rows = this.#rowRange ? `rows ${this.#rowRange[0]} to ${this.#rowRange[1] - 1}` : "every row";
     const hint = status.is_sweep ? `${rows}, as on show` : lacking;
     setText(ui.rerunHint, obstacle || hint);
@@ -123,6 +137,21 @@ export class Reruns {
     return origin?.asked.sweep?.row ?? (Math.floor((this.#rowRange?.[0] ?? 0) / settings.bin) + this.#slice.row) * settings.bin;
   }
 
+  /** Of a helix that has stopped short. */
+  get #rowsLeft() {
+    const { recipe, status } = this.#watch;
+    const missing = status.missing_frames.projections ?? [];
+    const isShort = recipe.settings.helical_rows_per_turn && !recipe.origin && this.#lacksFrames;
+    return isShort && missing.length < recipe.settings.angles_deg.length ? rowsLeft(recipe.settings, missing) : null;
+  }
+
+  /** The number by which a re-run knows this row. */
+  #inRerun(row) {
+    const [first, stop] = this.#rowsLeft ?? [0, Infinity];
+    if (row >= first && row < stop) return row - first;
+    throw new RangeError(`Row ${row} was in view for under half a turn of the saved frames. Choose one from ${first} to ${stop - 1}.`);
+  }
+
   #suggest(field, value) {
     if (!this.#edited.has(field) && field.value !== String(value)) field.value = value;
   }
@@ -162,7 +191,7 @@ export class Reruns {
     const onDetector = centers.filter((center) => center >= 0 && center <= this.#watch.status.columns - 1);
     const { series, volume } = this.#watch;
     const suffix = `-sweep${series?.volumes > 1 ? `-v${volume}` : ""}-r${this.#rowToSweep}-c${column(middle)}`;
-    const sweep = { row: this.#rowToSweep, centers: onDetector };
+    const sweep = { row: this.#inRerun(this.#rowToSweep), centers: onDetector };
     const [name, changes] = [() => this.#freeName(suffix), { ...this.#slice.swept, center: undefined, sweep }];
     if (!series) return { name, changes };
     const own = await this.#watch.windows();
@@ -181,9 +210,9 @@ export class Reruns {
   }
 
   #oneRow() {
-    const row = this.#detectorRow;
+    const row = this.#inRerun(this.#detectorRow);
     const address = this.#watch.series ? `?volume=${this.#watch.volume}` : "";
-    return { name: () => this.#freeName(`-row${row}`), changes: { ...this.#slice.swept, row_range: [row, row + 1] }, address };
+    return { name: () => this.#freeName(`-row${this.#detectorRow}`), changes: { ...this.#slice.swept, row_range: [row, row + 1] }, address };
   }
 
   async #rerun() {
@@ -194,7 +223,7 @@ export class Reruns {
     const center = this.#edited.has(rerunCenter) && rerunCenter.value ? rerunCenter.valueAsNumber : this.#slice.swept.center;
     const changes = { ...this.#slice.swept, center, row_range: this.#rowRange };
     const bin = this.#changedSettings().bin ?? this.#watch.recipe.settings.bin;
-    const row = Math.floor(this.#detectorRow / bin) - Math.floor((changes.row_range?.[0] ?? 0) / bin);
+    const row = Math.floor((this.#detectorRow - (this.#rowsLeft?.[0] ?? 0)) / bin) - Math.floor((changes.row_range?.[0] ?? 0) / bin);
     let volume = this.#watch.chosen;
     if (this.#watch.series?.is_sweep) {
       Object.assign(changes, await this.#windowsBeforeSweep());

@@ -84,19 +84,22 @@ function build(watch, context, earlier) {
     failure = await watch.cancel().then(() => "", (problem) => `The scan may not be cancelled. ${problem.message}`);
     redraw();
   });
+  if (is_sweep) slice.addEventListener("row", redraw);
 
   function redraw() {
     const status = watch.series ?? watch.status;
     const volume = status.is_sweep && status.volumes === 1 ? null : watch.loadedVolume; // Its 0 is another in the series that was swept.
     showProgress(ui, status);
-    ui.cancel.hidden = ["complete", "cancelled", "failed"].includes(status.state);
+    const hasEnded = ["complete", "cancelled", "failed"].includes(status.state);
+    if (hasEnded && document.activeElement === ui.cancel) ui.state.focus();
+    ui.cancel.hidden = hasEnded;
     const warnings = status.warnings.filter((warning) => !watch.report.findings.some(({ detail }) => detail === warning));
     const label = volume === null ? "" : `Volume ${volume}: `;
     const ofVolume = watch.status.warnings.filter((warning) => !status.warnings.includes(warning)).map((warning) => label + warning);
     const notes = [!ui.cancel.hidden && failure, stateNote(status), ...warnings, ...ofVolume].filter(Boolean);
     showNotes(ui.notes, notes.map((note) => [note, "warn"]));
     showReport(ui, watch.report);
-    showFacts(ui.facts, facts(status, watch.recipe, volume));
+    showFacts(ui.facts, facts(status, watch.recipe, volume, slice.swept));
     for (const panel of panels) panel.scanChanged();
   }
   return { redraw, slice, contrast };
@@ -117,7 +120,8 @@ function stateNote(status) {
   }[status.state];
 }
 
-function facts(status, { settings, search, origin, software }, volume) {
+function facts(status, recipe, volume, swept) {
+  const { settings, search, origin, software } = recipe;
   const angles = settings.angles_deg;
   const [least, most] = [Math.min, Math.max].map((pick) => significant(angles.reduce((a, b) => pick(a, b), pick()), volume === null ? 4 : 8));
   const { row_range: range, sweep } = origin?.asked ?? {};
@@ -129,9 +133,9 @@ function facts(status, { settings, search, origin, software }, volume) {
     [volume === null ? "Projections" : `Volume ${volume}`, `${count(angles.length)}${volume === null ? "" : " projections"}, ${least}° to ${most}°`],
     ["Flats, darks", `${settings.flats}, ${settings.darks}`],
     ["Slices", status.slice_columns && `${count(status.slice_columns)} × ${count(status.slice_columns)}`],
-    ["Detector rows", range && !sweep && `${firstRow} to ${firstRow + status.rows * settings.bin - 1}`],
+    [settings.helical_rows_per_turn ? "Rows of the volume" : "Detector rows", range && !sweep && `${firstRow} to ${firstRow + status.rows * settings.bin - 1}`],
     ["Filter", settings.filter],
-    ...unusual(asChosen({ settings, origin }), sweep?.setting).filter(([term]) => term !== "Filter"),
+    ...unusual({ ...asChosen(recipe), ...swept }, sweep?.setting).filter(([term]) => term !== "Filter"),
     ["Tail", status.state === "complete" && `${status.tail_s == null ? "Unknown" : `${significant(status.tail_s)} s`}${status.missed_deadline ? ", over the deadline" : ""}`],
     ["Accepted", status.accepted_at && moment(status.accepted_at)],
     ["Software", software],

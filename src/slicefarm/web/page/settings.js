@@ -11,7 +11,7 @@ const asJson = (value) => (value ? JSON.stringify(value, (key, item) => (key ===
 const shown = (value, type) => (type === "json" ? asJson(value) : Array.isArray(value) ? runs(value, Infinity) : String(value ?? ""));
 
 /** A recipe's settings as a re-run takes them: with frames by their numbers in the original, and no skip that nobody chose. */
-export function asChosen({ settings, origin }) {
+export function asChosen({ settings, origin, shiftsOfOriginal }) {
   const inOriginal = (kind, numbers) => {
     const missing = new Set(origin?.missing_frames[kind]);
     const count = (kind === "projections" ? settings.angles_deg.length : settings[kind]) + missing.size;
@@ -25,7 +25,18 @@ export function asChosen({ settings, origin }) {
     skip_projections: inOriginal("projections", settings.skip_projections.filter((number) => !blank.has(number))),
     pick_projections: inOriginal("projections", settings.pick_projections),
   };
-  return { ...settings, ...Object.fromEntries(Object.entries(lists).map(([name, list]) => [name, origin?.asked[name] ?? list])) };
+  const shifts_px = settings.shifts_px && (origin?.asked.shifts_px ?? shiftsOfOriginal ?? settings.shifts_px);
+  return { ...settings, shifts_px, ...Object.fromEntries(Object.entries(lists).map(([name, list]) => [name, origin?.asked[name] ?? list])) };
+}
+
+/** The change that gives a number to a setting, or to a place in one: `beam_hardening.2` or `steps.NAME.KEY`. */
+export function withNumber(settings, name, number) {
+  const [setting, ...place] = name.split(".");
+  if (!place.length) return { [setting]: number };
+  const key = place.pop();
+  if (!place.length) return { [setting]: settings[setting].with(key - 1, number) };
+  const changed = ({ name, values }) => ({ name, values: name === place.join(".") ? { ...values, [key]: number } : values });
+  return { [setting]: settings[setting].map(changed) };
 }
 
 /** The terms and values of the settings that are not as usual. */
@@ -55,7 +66,7 @@ function addField(holder, { name, type, choices, within, help }, value) {
   root.title = help;
   field.dataset.setting = name;
   holder.append(root);
-  if (choices) field.append(...choices.map((choice) => new Option(choice)));
+  if (choices) field.append(...(value == null ? ["", ...choices] : choices).map((choice) => new Option(choice)));
   else field.type = { boolean: "checkbox", number: "number", integer: "number" }[type] ?? "text";
   if (field.type === "number") {
     // A setting that is left out stays as it was, so an emptied field would quietly keep its value.
@@ -76,7 +87,7 @@ function addField(holder, { name, type, choices, within, help }, value) {
 
 function parseJson(what, text) {
   try {
-    return JSON.parse(text.trim() || "[]");
+    return JSON.parse(/^\s*[[{]/.test(text) ? text : `[${text}]`); // A list may go without its brackets, as in a flag.
   } catch {
     throw new RangeError(`${what} takes JSON, as the recipe has it, or nothing.`);
   }

@@ -7,6 +7,7 @@ import { Loop } from "./loop.js";
 import { clamp, column, count, sentence } from "./numbers.js";
 import { automaticRange, covers, paint, reductionOf, sortedSample } from "./picture.js";
 import { isRunning } from "./progress.js";
+import { withNumber } from "./settings.js";
 import { Viewport } from "./viewport.js";
 
 export const COARSE_SIZE = 256;
@@ -72,8 +73,7 @@ export class SlicePanel extends EventTarget {
 
   /** In a sweep, the setting and its value for the slice that is chosen, such as {center: 12}. */
   get swept() {
-    // A number within a setting is typed into that setting's field.
-    return this.#sweep && !this.#sweep.name.includes(".") ? { [this.#sweep.name]: this.#sweep.values[this.row] } : {};
+    return this.#sweep ? withNumber(this.#watch.recipe.settings, this.#sweep.name, this.#sweep.values[this.row]) : {};
   }
 
   turnTo(row) {
@@ -183,10 +183,11 @@ export class SlicePanel extends EventTarget {
     const why = `This slice is not final, and the scan is ${state}.`;
     if (this.#shown && state !== "stalled") this.#show(null, row); // That partial slice will never grow.
     if (this.#frame?.of !== of) {
+      if (this.#frame?.volume !== volume) this.#ui.framePanel.hidden = true;
       this.#showNothingNew(row, why);
       const picture = await this.#watch.lastProjection();
       if (picture) paint(this.#ui.frame, picture, automaticRange(sortedSample(picture)));
-      this.#frame = { of, index: picture?.index };
+      this.#frame = { of, volume, index: picture?.index };
     }
     this.#showNothingNew(row, why);
     if (!this.#shown && this.#frame.index != null) {

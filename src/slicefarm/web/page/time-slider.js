@@ -5,6 +5,7 @@ import { clamp } from "./numbers.js";
 export class TimeSlider {
   #ui;
   #watch;
+  #isTyping = false;
 
   constructor(ui, watch, slice) {
     this.#ui = ui;
@@ -13,18 +14,30 @@ export class TimeSlider {
     const choose = (volume) => {
       if (!Number.isNaN(volume)) watch.choose(volume === null ? null : clamp(Math.round(volume), 0, Number(ui.timeSlider.max)));
       slice.keepAddress();
-      this.scanChanged(true);
+      this.scanChanged();
     };
     ui.timeSlider.addEventListener("input", () => choose(ui.timeSlider.valueAsNumber));
-    ui.timeNumber.addEventListener("change", () => choose(ui.timeNumber.valueAsNumber));
+    ui.timeNumber.addEventListener("input", () => {
+      this.#isTyping = true;
+      choose(ui.timeNumber.valueAsNumber);
+    });
+    for (const type of ["change", "blur"]) {
+      ui.timeNumber.addEventListener(type, () => {
+        this.#isTyping = false;
+        this.scanChanged();
+      });
+    }
     ui.follow.addEventListener("change", () => choose(ui.follow.checked ? null : watch.volume));
   }
 
-  scanChanged(isTyped = false) {
+  scanChanged() {
     const [{ timeSlider, timeNumber, follow }, { chosen, series, volume }] = [this.#ui, this.#watch];
     timeSlider.max = timeNumber.max = Math.max(series.latest_volume ?? 0, volume);
     timeSlider.value = volume;
-    if (isTyped || document.activeElement !== timeNumber) timeNumber.value = timeSlider.value;
+    if (!this.#isTyping && timeNumber.value !== timeSlider.value) {
+      timeNumber.value = timeSlider.value;
+      if (document.activeElement === timeNumber) timeNumber.select(); // The next key replaces it.
+    }
     follow.checked = chosen === null;
   }
 }

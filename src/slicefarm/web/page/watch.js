@@ -224,7 +224,7 @@ export class Watch extends EventTarget {
       const reportFor = isRunning(status) ? Math.floor(performance.now() / REPORT_MS) : stage;
       if (series) status = await this.#ask("", volume);
       const recipeFor = `${stage} ${volume}`; // A recipe is long, and changes only with these.
-      const recipe = recipeFor === this.#recipeFor ? this.recipe : await this.#ask("/recipe", volume);
+      const recipe = recipeFor === this.#recipeFor ? this.recipe : await this.#recipeOf(volume);
       if (reportFor !== this.#reportFor) this.report = await this.#ask("/report");
       this.#reportFor = reportFor;
       const feed = volume === this.loadedVolume ? this.#feed : emptyFeed();
@@ -245,6 +245,19 @@ export class Watch extends EventTarget {
     }
     this.dispatchEvent(new Event("change"));
     return isRunning(this.series ?? this.status) ? RUNNING_REFRESH_MS : RESTING_REFRESH_MS;
+  }
+
+  /** An incomplete re-run's recipe has only the shifts that it used, but a request needs one for every projection. */
+  async #recipeOf(volume) {
+    const recipe = await this.#ask("/recipe", volume);
+    if (!recipe.settings.shifts_px || !recipe.origin?.missing_frames.projections) return recipe;
+    try {
+      const original = await this.#api.ask(`${scanPath(recipe.origin.scan)}/recipe`, this.#signal);
+      return original.id === recipe.origin.scan_id ? { ...recipe, shiftsOfOriginal: original.settings.shifts_px } : recipe;
+    } catch (problem) {
+      if (![404, 410].includes(problem.status)) throw problem;
+      return recipe;
+    }
   }
 
   /** A scan that was refused does not exist, but its group's list tells of it. */

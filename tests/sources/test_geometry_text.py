@@ -39,7 +39,8 @@ def test_ordinary_ways_of_saving_shifts_work(saved, text):
 @pytest.mark.parametrize(
     "titles",
     ["dy dx", "dY (px),dX (px)", "Y shift,X shift", "yshift,xshift", "offset_y,offset_x", "Δy;Δx", "rows\tcolumns",
-     "columns: dy dx", "Vertical [pixels], Horizontal [pixels]", "deltaY deltaX"],
+     "columns: dy dx", "Vertical [pixels], Horizontal [pixels]", "deltaY deltaX",
+     "Columns: row shift, column shift", "X-ray drift (dy, dx)", "column 2: dx\n# column 1: dy", "col 1 = y, col 2 = x"],
 )  # fmt: skip
 def test_titles_may_put_the_rows_first(saved, mark, titles):
     assert read_shifts(saved(f"{mark}{titles}\n-2 1.5\n")) == ((1.5, -2),)
@@ -48,14 +49,27 @@ def test_titles_may_put_the_rows_first(saved, mark, titles):
 @pytest.mark.parametrize(
     "titles",
     ["dx (mm),dy (mm)", "dx,dy\num,um", "sx,sy", "# sx sy", "angle,dx", "y,z", "a,b", "# in mm", "# dx dy\ndy,dx",
-     "# first the rows' shift, last the columns'", "dx (deg), dy (deg)"],
+     "# first the rows' shift, last the columns'", "dx (deg), dy (deg)", "# scan 12, dy, dx",
+     "# vertical first", "# dx second, dy first", "# dy\n# dx", "# column 0: dy"],
 )  # fmt: skip
 def test_titles_that_are_not_understood_are_refused(saved, titles):
     with pytest.raises(Problem, match=r"Line \d of a.txt, .* titles that are not understood"):
         read_shifts(saved(f"{titles}\n-2 1.5\n"))
 
 
-@pytest.mark.parametrize("remark", ["# my drift", "# 240 rows, 2 columns", "# pixels of 2 um, by Y. M. Lee", "#"])
+@pytest.mark.parametrize(
+    "remark",
+    [
+        "# my drift",
+        "# 240 rows, 2 columns",
+        "# pixels of 2 um, by Y. M. Lee",
+        "#",
+        "# one row for each projection",
+        "# x and y from nabu v2025",
+        "# X-ray drift",
+        "# column 1: dx\n# column 2: dy",
+    ],
+)
 def test_remarks_change_nothing(saved, remark):
     assert read_shifts(saved(f"{remark}\n1.5 -2\n# dy dx\n")) == ((1.5, -2),)
 

@@ -20,3 +20,5 @@ Telling a centring stage by its circle needs the axis's place, which files lack:
 **Cost.** A file whose sample really moves both sideways and along the beam now needs `--shifts`.
 
 **Tests.** `tests/sources/test_motion.py` and `test_geometry_text.py`.
+
+**The first fix for titles was too trusting.** A model testing it had `# X-ray drift (dy, dx)` and `# column 1: dy` read crosswise, since a comment was a remark unless its first side was the rows'. Now one that names the rows' side at all must be understood, or plainly have it second.

@@ -8,6 +8,13 @@ _LETTER = re.compile(rf"(?:d|δ|{_MOVE})?([xuyvz])(?:{_MOVE})?")
 _WORD = re.compile(rf"(?:d|δ|{_MOVE})?(col(?:umn)?s?|hor\w*|across|sideways|rows?|vert\w*|down)(?:{_MOVE})?")
 _PLAIN = re.compile(rf"{_MOVE}|px|pix|pixels?|in|and|then|of|the|d|δ|axis|direction|units?")
 _LENGTH = re.compile(r"[nuμcm]m|(?:nano|micro|milli|centi)?met(?:er|re)s?|microns?")
+_ORDER = re.compile(r"first|second|last|before|after|left|right|st|nd|swapped|reversed?|inverted|negated")
+_HARMLESS = re.compile(
+    r"\bx[- ]?rays?\b|^\W*col(?:umn)?s\s*:|\b(?:each|every|one|per|a) (?:row|line)\b|\b[^\W\d]\.(?= )|\bv\d"
+    r"|\b\d[\d.]* ?(?:rows|columns|[nuμcm]m)\b"
+)
+"""Words of a remark that look like a side or a unit, as in `240 rows`, `2 um` or `Y. Lee`."""
+_NUMBERED = re.compile(r"\bcol(?:umn)?\.? ?(\d)\b")
 
 
 class Titles(NamedTuple):
@@ -17,19 +24,24 @@ class Titles(NamedTuple):
 
 
 def titles_of(cells: list[str], is_comment: bool) -> Titles:
-    """Other lines may be remarks. A comment is taken for one unless it may speak against the usual order or unit."""
-    counted = re.sub(r"\d[\d.,]*\s*[^\W\d_]+", " ", " ".join(cells).casefold())  # As in `240 rows`, or `2 um`.
-    words = re.findall(r"[^\W\d_]+", counted)
-    sides = [match[1] in "yvz" for match in map(_LETTER.fullmatch, words) if match]
-    sides = sides or [match[1][0] in "rvd" for match in map(_WORD.fullmatch, words) if match]
-    has_both = len(set(sides)) == 2
-    has_length = any(map(_LENGTH.fullmatch, words)) or (has_both and "m" in words)
-    if all(any(kind.fullmatch(word) for kind in (_LETTER, _WORD, _PLAIN)) for word in words) and words:
-        if has_both and sides in (sides[:2] * (len(sides) // 2), sorted(sides), sorted(sides, reverse=True)):
+    """Other lines may be remarks. A comment is taken for one only if it cannot speak against the order or the unit."""
+    text = _HARMLESS.sub(" ", " ".join(cells).casefold())
+    numbers, words = _NUMBERED.findall(text), re.findall(r"[^\W\d_]+", _NUMBERED.sub(" ", text))
+    letters = [match[1] in "yvz" for match in map(_LETTER.fullmatch, words) if match]
+    named = [match[1][0] in "rvd" for match in map(_WORD.fullmatch, words) if match]
+    sides = letters if len(set(letters)) == 2 or not named else named
+    has_both, is_in_order = len(set(sides)) == 2, sides == sorted(sides)
+    if words and all(any(kind.fullmatch(word) for kind in (_LETTER, _WORD, _PLAIN)) for word in words):
+        if numbers and len(numbers) == len(sides) and {*numbers} <= {"1", "2"}:
+            orders = {(number == "1") == side for number, side in zip(numbers, sides, strict=True)}
+            return Titles(min(orders), len(orders) == 1)
+        if has_both and not numbers and (is_in_order or sides == sorted(sides, reverse=True)):
             return Titles(sides[0])
         if not sides:
             return Titles()
-    if has_length or (has_both and (sides[0] or not is_comment)) or _are_twins(words):
+    may_differ = bool(numbers) or any(map(_ORDER.fullmatch, words)) or not (is_comment and has_both and is_in_order)
+    has_length = any(map(_LENGTH.fullmatch, words)) or (has_both and "m" in words)
+    if has_length or _are_twins(words) or (may_differ and any(letters + named)) or (numbers and sides):
         return Titles(is_understood=False)
     is_a_pair = len(cells) == 2 and not all(" " in cell for cell in cells)
     return Titles(is_understood=is_comment or not is_a_pair)

@@ -40,7 +40,8 @@ def test_ordinary_ways_of_saving_shifts_work(saved, text):
     "titles",
     ["dy dx", "dY (px),dX (px)", "Y shift,X shift", "yshift,xshift", "offset_y,offset_x", "Δy;Δx", "rows\tcolumns",
      "columns: dy dx", "Vertical [pixels], Horizontal [pixels]", "deltaY deltaX",
-     "Columns: row shift, column shift", "X-ray drift (dy, dx)", "column 2: dx\n# column 1: dy", "col 1 = y, col 2 = x"],
+     "Columns: row shift, column shift", "X-ray drift (dy, dx)", "column 2: dx\n# column 1: dy",
+     "col 1 = y, col 2 = x"],
 )  # fmt: skip
 def test_titles_may_put_the_rows_first(saved, mark, titles):
     assert read_shifts(saved(f"{mark}{titles}\n-2 1.5\n")) == ((1.5, -2),)

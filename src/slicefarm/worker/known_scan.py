@@ -60,6 +60,8 @@ class KnownScan:
         self.to_search, self.search_tries = False, 0
         self.centers_by_value: tuple[float, ...] = ()
         self.from_archive, self.spills, self.windows = False, False, Windows()
+        self._last_bands: tuple[ScanSettings, range, Bands] | None = None
+        """A new job asks several times, and a sweep of a long helix takes a while."""
 
     @property
     def sweep(self) -> Sweep | None:
@@ -197,7 +199,10 @@ class KnownScan:
 
     def bands(self, task: Task) -> Bands:
         """The detector's rows that are fetched for it."""
-        return Bands.of(self.detector, self.whole_slices(task), self.sweep)
+        slices = self.whole_slices(task)
+        if not ((last := self._last_bands) and last[0] is self.settings and last[1] == slices):
+            self._last_bands = last = self.settings, slices, Bands.of(self.detector, slices, self.sweep)
+        return last[2]
 
     def band(self, task: Task) -> range:
         """Of any frame."""

@@ -3,6 +3,7 @@
 import contextlib
 import subprocess
 import sys
+import threading
 
 import bluesky.plan_stubs as bps
 import bluesky.preprocessors as bpp
@@ -123,6 +124,34 @@ def test_lost_frames_leave_their_slots_empty_although_spare_triggers_fill_the_co
     client.cancel(scan)
 
 
+@pytest.mark.parametrize("later_name", ["camera.h5", "other.h5"])
+def test_a_run_never_gets_the_frames_that_a_later_one_wrote_before_its_file_was_seen(
+    engine, client, tmp_path, monkeypatch, later_name
+):
+    def write(name, first):
+        with h5py.File(tmp_path / name, "w") as file:
+            file[DATA] = FRAMES[first:]
+        return Flyer("camera", tmp_path / name, DATA, [1, 4, 32])
+
+    @bpp.run_decorator(md={"slicefarm": False})
+    def later():
+        yield from bps.declare_stream(camera := write(later_name, 1), name="primary", collect=True)
+        may_look.set()
+        yield from bps.sleep(1)
+        yield from bps.collect(camera, name="primary")
+
+    may_look, real = threading.Event(), Reader.look
+    monkeypatch.setattr(Reader, "look", lambda *given: may_look.wait() and real(*given))
+    streamer, uid = fly(engine, client, write("camera.h5", 0))
+    engine(later())
+    if later_name == "other.h5":
+        return require_saved(client, streamer.wait(uid).name, range(len(ANGLES)))
+    with pytest.raises(Problem, match="A later run has written"):
+        streamer.wait(uid)
+    assert not client.scans("bluesky", uid[:8]).scans
+    return None
+
+
 @pytest.fixture
 def look():
     with contextlib.closing(Reader()) as reader:
@@ -144,9 +173,10 @@ def test_a_file_that_a_later_run_has_written_anew_gives_no_more_frames(look, tmp
     resource, found = Resource(f"file://{tmp_path}/a.h5", HDF5, DATA), []
     for first in 0, 1:
         with h5py.File(tmp_path / "a.h5", "w") as file:
-            file[DATA] = FRAMES[first:]
-        found += look(Files.pixels, resource, [first])
-    assert (found[0] == FRAMES[0]).all() and "written anew" in str(found[1])
+            file[DATA], file["theta"] = FRAMES[first:], ANGLES + first
+        found += look(Files.pixels, resource, [first]) + look(Files.angles, resource._replace(part="theta"), [first])
+    assert (found[0] == FRAMES[0]).all() and found[1] == 0
+    assert all("written anew" in str(problem) for problem in found[2:])
 
 
 def test_a_tiff_is_found_by_its_template_once_it_has_its_page(look, tmp_path):

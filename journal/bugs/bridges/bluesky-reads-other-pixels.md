@@ -8,5 +8,7 @@ The callback had a reader of its own, which called `refresh()` from 16 threads a
 
 It now uses the readers of `submit --follow`, [in a process of its own](../../bluesky-callback.md). A URI is tried as it is and unescaped, and refused if both files exist.
 Since frames may now wait out an outage, each look also checks that no later run has written the file anew.
+A model that tested this fix broke it: with one collect at a run's end, the next run had rewritten the file before the first look, and its frames completed the first scan.
+A file that is first seen after a later run's start now waits until that run has stopped, and has named other files. Pixels count only if the file is the same after they were read, and angles have a witness too.
 
 `tests/bluesky_runs/test_files.py` shows these.

@@ -26,7 +26,8 @@ from slicefarm.sources.files.tiff_pages import frames_in
 
 HDF5, TIFF = "application/x-hdf5", "multipart/related;type=image/tiff"
 _FILE_URI = re.compile("file:(?://[^/]*)?(/.*)", re.DOTALL)
-_UNWRITTEN = "It has not been written."
+_UNWRITTEN, _ANEW = "It has not been written.", "It has been written anew."
+_BATCH_FRAMES, _BATCH_BYTES = 256, 1 << 26
 
 
 def require_readable(resource: Resource) -> None:
@@ -38,6 +39,8 @@ class Files:
     def __init__(self) -> None:
         self._witnesses: dict[Resource, tuple[int, bytes]] = {}
         """The first frame with any light, by its place and its middle row. A later run may write the same files."""
+        self._angles: dict[Resource, dict[int, float]] = {}
+        """Those that were given."""
 
     def camera_ids(self, resource: Resource, places: Sequence[int], last: bool) -> Iterator[int | Problem | None]:
         """Of frames that are whole. None if the file records none."""
@@ -45,12 +48,17 @@ class Files:
             yield from (frame if isinstance(frame, Problem) else frame.facts.id for frame in frames)
 
     def pixels(self, resource: Resource, places: Sequence[int], last: bool) -> Iterator[np.ndarray | Problem]:
-        with self._frames(resource, places, last) as frames:
-            for frame in frames:
-                try:
-                    yield frame if isinstance(frame, Problem) else frame.read()
-                except Problem as problem:
-                    yield problem
+        """A caller may take long over them, so each batch is read, and then the file is checked again."""
+        while places:
+            batch, size_bytes = list[np.ndarray | Problem](), 0
+            with self._frames(resource, places[:_BATCH_FRAMES], last) as frames:
+                for frame in frames:
+                    batch.append(found := _pixels_of(frame))
+                    if (size_bytes := size_bytes + getattr(found, "nbytes", 0)) >= _BATCH_BYTES:
+                        break
+            with self._frames(resource, [], last):
+                places = places[len(batch) :]
+            yield from batch
 
     def angles(self, resource: Resource, places: Sequence[int], last: bool) -> Iterator[float | Problem]:
         if resource.mimetype != HDF5:
@@ -62,24 +70,31 @@ class Files:
         if not last and _are_open(reached):
             are_fills = np.isin(found.values, list(found.fills)) | np.isnan(found.values)
             count = len(np.trim_zeros(~are_fills, "b"))
+        given = self._angles.setdefault(resource, {})
+        if max(given, default=-1) >= len(found.values) or found.values[[*given]].tolist() != [*given.values()]:
+            raise invalid(_ANEW)
         for place in places:
-            yield (
-                float(found.values[place])
-                if place < count and np.isfinite(found.values[place])
-                else invalid(_UNWRITTEN)
-            )
+            is_there = place < count and np.isfinite(found.values[place])
+            yield given.setdefault(place, float(found.values[place])) if is_there else invalid(_UNWRITTEN)
 
     @contextlib.contextmanager
     def _frames(self, resource: Resource, places: Sequence[int], last: bool) -> Iterator[Sequence[Frame | Problem]]:
         known = self._witnesses.get(resource)
         with _whole_frames(resource, [*places, *(known or ())[:1]], last) as frames:
             if known and (isinstance(witness := frames[-1], Problem) or _middle_row(witness) != known[1]):
-                raise witness if isinstance(witness, Problem) else invalid("It has been written anew.")
+                raise witness if isinstance(witness, Problem) else invalid(_ANEW)
             for place, frame in () if known else zip(places, frames, strict=True):
                 if isinstance(frame, Frame) and any(row := _middle_row(frame)):
                     self._witnesses[resource] = place, row
                     break
             yield frames[: len(places)]
+
+
+def _pixels_of(frame: Frame | Problem) -> np.ndarray | Problem:
+    try:
+        return frame if isinstance(frame, Problem) else frame.read()
+    except Problem as problem:
+        return problem
 
 
 def _middle_row(frame: Frame) -> bytes:

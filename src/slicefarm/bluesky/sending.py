@@ -5,6 +5,7 @@ import functools
 import itertools
 import logging
 import queue
+import sys
 import threading
 import time
 from collections import defaultdict
@@ -14,6 +15,7 @@ from typing import Any
 import numpy as np
 
 from slicefarm.bluesky.files import Files, require_readable
+from slicefarm.bluesky.history import Heard, History
 from slicefarm.bluesky.pairing import Exposure, Pairing
 from slicefarm.bluesky.reader import Reader
 from slicefarm.bluesky.runs import Document, InFile, Reading, Resource, Run
@@ -28,13 +30,21 @@ log = logging.getLogger(__name__)
 _SENDERS = 16
 FILE_PATIENCE_S, _POLL_S = 30.0, 0.05
 """After a run's end. A shared file system may show a frame late, and a writer may close its file only then."""
+_IN_DOUBT = "A later run may be writing the same files, which shows once it has stopped."
 
 
 class Sending:
     """`planned` has the plan's angles in the motor's unit, which only the first angle shows."""
 
     def __init__(
-        self, client: Client, group: str, acquisition: str, run: Run, asked: Mapping[str, Any], planned: Sequence[float]
+        self,
+        client: Client,
+        group: str,
+        acquisition: str,
+        run: Run,
+        asked: Mapping[str, Any],
+        planned: Sequence[float],
+        history: History,
     ) -> None:
         self._client, self._group, self._acquisition, self._run = client, group, acquisition, run
         self._asked, self._planned = dict(asked), () if "angles_deg" in asked else planned
@@ -42,6 +52,9 @@ class Sending:
         self._heard = queue.SimpleQueue[Reading | None]()
         """None stands for the run's end."""
         self._jobs = queue.Queue[Callable[[], None] | None](_SENDERS)
+        self._history, self._runs_before = history, sys.maxsize
+        self._rivals: dict[Resource, list[Heard]] = {}
+        """The runs that started between this one's end and the first sight of each file."""
         self._target: Target | None = None
         self._is_open, self._take, self._trouble = False, 1, ""
         self._error: BaseException | None = None
@@ -59,6 +72,7 @@ class Sending:
                     reading.value = self._shelf.put(reading.value)
                 self._heard.put(reading)
         if name == "stop":
+            self._runs_before = len(self._history.runs)
             self._heard.put(None)
 
     def saved_scan(self, quiet_s: float) -> str:
@@ -139,6 +153,11 @@ class Sending:
             self._step()
             until_s = time.monotonic() + FILE_PATIENCE_S if len(pairing.unseen) < left else until_s
         self._step(last=True)
+        while self._is_in_doubt():
+            if is_exiting():
+                raise unavailable(f"Python exits, and its frames are not saved. {_IN_DOUBT}")
+            time.sleep(_POLL_S)
+        self._step(last=True)
         planned = self._target.settings.count("projections") if self._target else 0
         if doubt := pairing.place_the_rest(planned, self._run.is_stepped):
             self._fail(doubt)
@@ -165,6 +184,9 @@ class Sending:
             pairing.see_angle(angle, samples)
         for frame, [camera_id] in self._look(Files.camera_ids, (one for one in unseen if one.kind != "angles"), last):
             pairing.see_frame(frame, camera_id)
+        if self._is_in_doubt():
+            self._trouble = _IN_DOUBT
+            return
         if self._planned:
             if not (degrees := pairing.degrees):
                 return
@@ -176,6 +198,14 @@ class Sending:
             self._hand_over(ready.pop(frame), functools.partial(np.asarray, pixels))
         for frame in ready:
             pairing.put_back(frame)
+
+    def _is_in_doubt(self) -> bool:
+        """Raises once a later run is known to have written a file anew before it was seen."""
+        is_running = any(run.is_running for runs in self._rivals.values() for run in runs)
+        for resource, runs in self._rivals.items():
+            if any(resource.uri in run.begun for run in runs):
+                raise invalid(f"A later run has written {resource.uri} anew. Give each run a file of its own.")
+        return is_running
 
     def _look(
         self, how: Callable[..., Iterator[Any]], readings: Iterable[Reading], last: bool
@@ -192,6 +222,7 @@ class Sending:
                 if problem := next((result for result in own if isinstance(result, Problem)), None):
                     self._trouble = self._trouble or f"Cannot read number {places.start} of {resource.uri}. {problem}"
                 else:
+                    self._rivals.setdefault(resource, self._history.runs[self._runs_before :])
                     yield reading, own
             next(results, None)
 

@@ -5,6 +5,7 @@ import re
 from collections.abc import Mapping
 from typing import Any
 
+from slicefarm.bluesky.history import History
 from slicefarm.bluesky.runs import STREAMS, Document, Run, planned_angles
 from slicefarm.bluesky.sending import Sending
 from slicefarm.bluesky.target import KNOWN
@@ -42,12 +43,14 @@ class Streamer:
             raise invalid(f"streams must give each stream's name one of {', '.join(FRAME_KINDS)}.")
         self._client, self._group, self._settings = client, group, settings
         self._detector, self._angle, self._streams = detector, angle, streams
+        self._history = History()
         self._sendings: dict[str, Sending | Exception] = {}
         self._running: dict[str, Sending] = {}
         """By the uids of the runs that have not stopped, and of their descriptors."""
 
     def __call__(self, name: str, document: Document) -> None:
         try:
+            self._history.hear(name, document)
             if name == "start":
                 self._start(document)
             elif sending := self._running.get(document.get("run_start") or document.get("descriptor", "")):
@@ -86,5 +89,5 @@ class Streamer:
         # One run may have other Streamers, which take other frames or angles from it.
         source = digest_of(repr((self._detector, self._angle, sorted(self._streams.items()))).encode())
         run = Run(self._detector, self._angle, self._streams)
-        sending = Sending(self._client, self._group, f"{uid}/{source[:8]}", run, asked, planned or ())
+        sending = Sending(self._client, self._group, f"{uid}/{source[:8]}", run, asked, planned or (), self._history)
         self._sendings[uid] = self._running[uid] = sending

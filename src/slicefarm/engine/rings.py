@@ -23,6 +23,7 @@ from slicefarm.engine.medians import median_of_three, middle, running_median, sc
 from slicefarm.engine.moving import is_mirrored, moves
 from slicefarm.engine.threads import Threads
 from slicefarm.engine.verdicts import GOOD
+from slicefarm.model.engines import AsIn11
 from slicefarm.model.scan import ScanSettings
 
 PARTS = 7
@@ -35,6 +36,10 @@ SPLITS, LASTING = 4, 4
 PLAIN_SIGMAS, TRUSTED, OVER_TEXTURE = 7, 0.7, 3
 LINGERING = 20
 """Within so many columns of the axis, a detail can stay on one column for all the parts that have a say."""
+OVER_TRUE_RINGS = 3
+"""Where a true ring passes, a stripe must stand out so many times as far as that does on average."""
+SHARPER = 1.3
+"""Resampling alone takes less from a true ring's height."""
 DEAD, LEAST_SWING = 0.2, 0.03
 """A dead column follows less than this share of its neighbours' changes, if those are at least so large in p."""
 
@@ -44,24 +49,34 @@ class _Survey(NamedTuple):
     usual: np.ndarray
 
 
+class Wander(NamedTuple):
+    """How the sample's round parts move over the detector, if the lines are still to be mapped."""
+
+    rings: np.ndarray
+    """(row, column): how far they can stand out there."""
+    axes: np.ndarray
+    """(projection, row): the axis's column."""
+
+
 class Stripes:
     def __init__(self, settings: ScanSettings, rows: int) -> None:
-        self._seen, self._needed = 0, settings.angles - settings.angles // (PARTS + 1)
+        self._seen, self.needed = 0, settings.angles - settings.angles // (PARTS + 1)
         self._found: tuple[np.ndarray, np.ndarray] | None = None
         self._survey: _Survey | None = None
         self._reach = min(max(settings.columns // 100, LEAST_REACH), MOST_REACH)
+        self._spares_ends = not isinstance(settings, AsIn11)
         self._strength = settings.ring_strength or 1
-        self._splits = SPLITS if self._needed >= PARTS * SPLITS else 1
-        self._totals = np.zeros((min(PARTS * self._splits, self._needed), rows, settings.columns))
+        self._splits = SPLITS if self.needed >= PARTS * SPLITS else 1
+        self._totals = np.zeros((min(PARTS * self._splits, self.needed), rows, settings.columns))
         self._counts = np.zeros((*self._totals.shape[:2], 1), int)
-        rank = np.argsort(np.argsort(settings.angles_deg[: self._needed], kind="stable"))
-        self._part_of = (rank * len(self._totals) // self._needed).astype(np.uint8)
-        self._places = ((rank + 0.5) * len(self._totals) / self._needed - 0.5).clip(0, len(self._totals) - 1)
+        rank = np.argsort(np.argsort(settings.angles_deg[: self.needed], kind="stable"))
+        self._part_of = (rank * len(self._totals) // self.needed).astype(np.uint8)
+        self._places = ((rank + 0.5) * len(self._totals) / self.needed - 0.5).clip(0, len(self._totals) - 1)
 
     @property
     def wanted(self) -> int:
         """The projections that are still to be watched."""
-        return self._needed - self._seen
+        return self.needed - self._seen
 
     def watch(self, frames: np.ndarray, field: FlatField, good: np.ndarray, change: BeamChange | None) -> None:
         """`good` is (projection, row), for every projection so far. A row starts afresh if its earlier ones are not."""
@@ -89,7 +104,7 @@ class Stripes:
         """In place of `watch`, once the next so many are in the totals."""
         self._seen += projections
         if not self.wanted:
-            self._good, self._counts[:] = verdicts[: self._needed] == GOOD, 0
+            self._good, self._counts[:] = verdicts[: self.needed] == GOOD, 0
             np.add.at(self._counts[..., 0], self._part_of, self._good.astype(int))
 
     def correct(self, steady: np.ndarray, change: BeamChange) -> None:
@@ -99,7 +114,7 @@ class Stripes:
         """
         self._found = None
         shares = np.zeros(self._counts.shape[:2])
-        np.add.at(shares, self._part_of, self._good[: self._needed] * change.shares[: self._needed, None])
+        np.add.at(shares, self._part_of, self._good[: self.needed] * change.shares[: self.needed, None])
         lines = BeamChange.of(steady, change.shares).logarithms.astype(float), change.logarithms.astype(float)
         for totals, counts, share in zip(self._totals, self._counts.astype(float), shares, strict=True):  # Cached.
             totals += counts * lines[0]
@@ -130,7 +145,17 @@ class Stripes:
         (found, trust), ((_, far), _) = self.survey(threads)
         return np.asarray(np.where(far, 0, found * trust), np.float32)
 
-    def factors(self, centers: np.ndarray, threads: Threads) -> np.ndarray:
+    def true_rings(self, centers: np.ndarray, elsewhere: np.ndarray, threads: Threads) -> np.ndarray:
+        """(row, column): how far those things stand out that are also seen on the other side of the axis.
+
+        The sample stands still in these lines. Two that stand out much farther `elsewhere` are stripes all the same.
+        """
+        (found, _), (moving, usual) = self.survey(threads)
+        real = _is_real(found, centers) | (moving.any(axis=0) & is_mirrored(usual[:, 0], centers))
+        blurred = _most_nearby(np.abs(elsewhere)) > SHARPER * _most_nearby(np.abs(found))
+        return np.asarray(np.abs(found) * (real & ~(blurred & _opposite(blurred, centers).any(axis=0))))
+
+    def factors(self, centers: np.ndarray, threads: Threads, wander: Wander | None = None) -> np.ndarray:
         """What to multiply the transmission by, as (part, sum, column), for centres that are (centre, row).
 
         One part stands for all."""
@@ -138,17 +163,31 @@ class Stripes:
         mirrored = (is_mirrored(usual[:, 0], some) for some in centers)
         real = (_is_real(found[0], some) | _turns(own, *moving) for some, own in zip(centers, mirrored, strict=True))
         steady = np.stack([np.where(some, 0, found[0] * found[1]) for some in real])
+        if wander:
+            steady *= np.abs(found[0]) > OVER_TRUE_RINGS * wander.rings
         if self._splits == 1 or self._strength == 1:
             return exp(-steady).reshape(1, -1, steady.shape[-1])
         reach, means = round(self._reach * self._strength), _means(*self._sums).swapaxes(0, 1)
         sums = [(center, row) for center in range(len(centers)) for row in range(len(means))]
-        each = threads.map(lambda at: steady[at] + _unsteady(means[at[1]] - steady[at], reach, centers[at]), sums)
-        return exp(-np.stack(each, axis=1))
+        axes = self._by_part(wander.axes)[None] if wander else centers[..., None]
+        each = threads.map(lambda at: _unsteady(means[at[1]] - steady[at], reach, axes[at], self._spares_ends), sums)
+        unsteady = np.stack(each, axis=1)
+        if wander:  # A wall that jumps to another place is like two stripes that each last a while.
+            rings = _most_nearby(wander.rings) * (np.ptp(wander.axes, axis=0) > 1)[:, None]
+            unsteady *= np.abs(unsteady) > PARTS * OVER_TRUE_RINGS * rings
+        return exp(-(steady.reshape(len(sums), -1) + unsteady))
+
+    def _by_part(self, axes: np.ndarray) -> np.ndarray:
+        """(row, part): the median among the projections that have a say in that part."""
+        own, parts = axes[: self.needed], len(self._totals)
+        firsts = (np.arange(parts) - LASTING).clip(0, parts - 2 * LASTING - 1)
+        windows = ((self._part_of >= first) & (self._part_of <= first + 2 * LASTING) for first in firsts.tolist())
+        return np.stack([np.median(own[some], axis=0) for some in windows], axis=1)
 
     def by_projection(self, factors: np.ndarray) -> Iterator[tuple[int, np.ndarray]]:
         """The factors of the projections that were watched, in stretches, each with the number of its first."""
         step, slopes = max(16, 8 * PASS_PIXELS // factors[0].size), np.diff(factors, axis=0, append=factors[-1:])
-        for first in range(0, self._needed, step):
+        for first in range(0, self.needed, step):
             share, part = np.modf(self._places[first : first + step])
             yield first, factors[part.astype(int)] + slopes[part.astype(int)] * share.astype(np.float32)[:, None, None]
 
@@ -158,7 +197,7 @@ class Stripes:
 
     def dead(self) -> np.ndarray:
         """(row, column): those that no factor can mend."""
-        return np.stack([_is_dead(row) for row in _means(*self._sums).swapaxes(0, 1)])
+        return np.stack([_is_dead(row, self._spares_ends) for row in _means(*self._sums).swapaxes(0, 1)])
 
     @property
     def _sums(self) -> tuple[np.ndarray, np.ndarray]:
@@ -169,13 +208,13 @@ def _means(totals: np.ndarray, counts: np.ndarray) -> np.ndarray:
     return np.asarray(np.divide(totals, np.maximum(counts, 1.0), np.empty(totals.shape, np.float32)))
 
 
-def _unsteady(means: np.ndarray, reach: int, center: float) -> np.ndarray:
-    """The stripes that are left in one row's means, (part, column), up to `reach` wide.
+def _unsteady(means: np.ndarray, reach: int, center: np.ndarray, spares_ends: bool) -> np.ndarray:
+    """The stripes that are left in one row's means, (part, column), up to `reach` wide. Each may have a centre.
 
     The sample has bumps of that width too, but their edges move. So a stripe is rebuilt from the jumps between columns
     that stay in place. A jump with no opposite one nearby is the edge of something round, which the median keeps.
     """
-    mended = _beside(means)
+    mended = _beside(means, _is_dead(means, spares_ends))
     jumps = np.diff(mended, prepend=mended[:, :1])
     jumps -= running_median(jumps, 2 * LEAST_REACH)
     # The sample's own details are sharp too, and linger near the axis. But they are all about, and they pass.
@@ -183,7 +222,7 @@ def _unsteady(means: np.ndarray, reach: int, center: float) -> np.ndarray:
     windows = sliding_window_view(jumps, 2 * LASTING + 1, axis=0)
     jumps, trust = (some[(np.arange(len(means)) - LASTING).clip(0, len(windows) - 1)] for some in _lasting(windows))
     plain = (np.abs(jumps) > PLAIN_SIGMAS * scatter(jumps)) & (trust > TRUSTED)
-    near = np.abs(np.arange(means.shape[1]) - center) < LINGERING
+    near = np.abs(np.arange(means.shape[1]) - center[:, None]) < LINGERING
     plain &= np.abs(jumps) > OVER_TEXTURE * middle(texture.T).T * near
     stripes = _rebuilt(plain * jumps, reach)
     real = _is_real(stripes, center)
@@ -200,15 +239,21 @@ def _rebuilt(jumps: np.ndarray, reach: int) -> np.ndarray:
     return np.asarray(steps - running_median(steps, reach))
 
 
-def _is_dead(means: np.ndarray) -> np.ndarray:
+def _is_dead(means: np.ndarray, spares_ends: bool) -> np.ndarray:
+    """A shadow may turn back just short of a row's end. The columns beyond it read what the others do without it."""
     swings = np.ptp(means, axis=0)
     usual = running_median(swings, 2 * LEAST_REACH)
-    return np.asarray((swings < DEAD * usual) & (usual > LEAST_SWING))
+    dead = (swings < DEAD * usual) & (usual > LEAST_SWING)
+    if spares_ends and len(live := np.flatnonzero(~dead)):
+        columns, clearest = np.arange(len(dead)), means.max(axis=0)
+        nearest = columns.clip(live[0], live[-1])
+        dead &= (nearest == columns) | (np.abs(clearest - clearest[nearest]) > DEAD * usual)
+    return np.asarray(dead)
 
 
-def _beside(means: np.ndarray) -> np.ndarray:
+def _beside(means: np.ndarray, dead: np.ndarray) -> np.ndarray:
     """With a straight line across each run of dead columns."""
-    columns, dead = np.arange(means.shape[1]), _is_dead(means)
+    columns = np.arange(means.shape[1])
     left = np.maximum.accumulate(np.where(dead, 0, columns))
     right = np.minimum.accumulate(np.where(dead, columns[-1], columns)[::-1])[::-1]
     share = ((columns - left) / np.maximum(right - left, 1)).astype(np.float32)
@@ -237,12 +282,19 @@ def _turns(mirrored: np.ndarray, moving: np.ndarray, far: np.ndarray) -> np.ndar
 
 def _is_real(stripes: np.ndarray, centers: np.ndarray | float) -> np.ndarray:
     """A round part of the sample on the axis stands out too, but on both sides of the axis. A faulty pixel does not."""
-    columns = stripes.shape[1]
-    opposite = np.rint(2 * np.reshape(centers, (-1, 1))).astype(int) - np.arange(columns)
-    padded = np.pad(stripes, [(0, 0), (1, 1)])
-    near = np.stack([np.take_along_axis(padded, np.clip(opposite + step, -1, columns) + 1, 1) for step in (-1, 0, 1)])
-    shared = np.minimum(np.abs(stripes), (near * np.sign(stripes)).max(axis=0))
+    shared = np.minimum(np.abs(stripes), (_opposite(stripes, centers) * np.sign(stripes)).max(axis=0))
     return np.asarray(shared > np.maximum(REAL_SIGMAS * scatter(stripes), np.abs(stripes) / 2))
+
+
+def _opposite(lines: np.ndarray, centers: np.ndarray | float) -> np.ndarray:
+    """(3, line, column): the values nearest to each column's mirror image."""
+    columns, padded = lines.shape[1], np.pad(lines, [(0, 0), (1, 1)])
+    opposite = np.rint(2 * np.reshape(centers, (-1, 1))).astype(int) - np.arange(columns)
+    return np.stack([np.take_along_axis(padded, np.clip(opposite + step, -1, columns) + 1, 1) for step in (-1, 0, 1)])
+
+
+def _most_nearby(lines: np.ndarray) -> np.ndarray:
+    return np.asarray(sliding_window_view(np.pad(lines, [(0, 0), (2, 2)]), 5, axis=1).max(axis=2))
 
 
 def exp(x: np.ndarray, dtype: type = np.float32) -> np.ndarray:

@@ -19,6 +19,10 @@ class AsIn11(ScanSettings, frozen=True):
     def geometry(self) -> Geometry:
         return Geometry.of(self, self.rows, self.columns, self.angles_deg, drifts=False)
 
+    @property
+    def can_steady_stripes(self) -> bool:
+        return True
+
 
 class AsIn10(AsIn11, frozen=True):
     """They also go without that release's changes."""

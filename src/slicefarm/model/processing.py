@@ -179,9 +179,14 @@ class Processing(msgspec.Struct, frozen=True, kw_only=True):
         return bool(self.shifts_px or self.helical_rows_per_turn or self.beam_hardening)
 
     @property
+    def can_steady_stripes(self) -> bool:
+        """Halfway through the scan, only a centre that was given can tell them from true rings."""
+        return self.center is not None and not isinstance(self.center_guess, float | int)
+
+    @property
     def removes_rings_first(self) -> bool:
         """In front of the other corrections, and not in the sum behind them."""
-        can_wait = self.is_wide and (self.ring_strength or 1) <= 1
+        can_wait = self.is_wide and (self.ring_strength or 1) <= 1 and self.can_steady_stripes
         is_needed = (self.shifts_px and not can_wait) or (self.paganin and self.corrections)
         return bool(self.ring_method or (self.remove_rings and is_needed))
 

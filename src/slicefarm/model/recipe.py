@@ -147,7 +147,11 @@ class Sweep(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
 
     def has_separate_sums(self, settings: ScanSettings) -> bool:
         """Centres share their lines, unless each has its own say in which stripes are taken out of those."""
-        return bool(self.setting) or (settings.removes_rings_first and not settings.ring_method)
+        return (
+            bool(self.setting)
+            or settings.steadies_stripes
+            or (settings.removes_rings_first and not settings.ring_method)
+        )
 
     def at(self, settings: ScanSettings, number: float) -> ScanSettings:
         return settings.changed(with_number(settings, self.name, number))

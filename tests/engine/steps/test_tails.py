@@ -56,7 +56,9 @@ def streamed(scan, settings, threads, rows=ROWS):
 
 
 def as_found(scan, correction):
-    settings = scan.settings.changed(CORRECTIONS[correction])
+    """Behind shifts, ring removal needs the centre first."""
+    changes = CORRECTIONS[correction]
+    settings = scan.settings.changed(changes | {"remove_rings": "shifts_px" not in changes})
     return with_found_center(replace(settings, center=None), settings.center)
 
 
@@ -68,6 +70,21 @@ def test_in_a_steady_beam_a_corrected_scan_needs_its_centre_and_its_late_flats_o
     assert early > 1 and all(closed)
     whole = np.array(list(engine.reconstruct(settings, scan.read_band, threads, range(9, 15))))
     assert np.array([one.final.image for one in closed]).tobytes() == whole[1:-1].tobytes()
+
+
+@pytest.mark.parametrize("correction", ["jitter", "drift"])
+def test_with_a_given_centre_ring_removal_behind_shifts_returns_sectors_early(threads, correction):
+    settings = (scan := in_a_beam(0, False)).settings.changed(CORRECTIONS[correction])
+    assert in_sectors(settings) and not in_sectors(replace(settings, center=None))
+    sums = Sums(settings, ROWS, threads)
+    for kind, frames in scan.frames.items():
+        sums.add(kind, frames[:300, sums.band.start : sums.band.stop])
+    assert len(sums.sectors(0)) > 1
+    sums.add("projections", scan.read_band("projections", range(300, 360), sums.band))
+    assert (
+        sums.close(1).final.image.tobytes()
+        == next(engine.reconstruct(settings, scan.read_band, threads, ROWS[1:2])).tobytes()
+    )
 
 
 BLURRED_LATER = {"shifts_px": np.outer(np.arange(360) > 64, [0.5, 0.5])}

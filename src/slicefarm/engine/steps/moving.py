@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.polynomial.polynomial import polyval
 
 from slicefarm.engine.angles import cos_sin
 from slicefarm.engine.chosen import ReadBand
@@ -26,6 +27,7 @@ class Mover:
         self._lines, self._band, lens = lines, band, geometry.lens
         cos, sin = (float(some[0]) for some in cos_sin(np.array([float(settings.tilt_deg)])))
         self._slope, self._center = sin / cos, (lens.xcenter, lens.ycenter) if lens else (0, 0)
+        self._middle_row = (settings.rows / settings.bin - 1) / 2
         self._factors = np.array(lens.factors if lens else (), np.float32)
         self._shifts = np.array(settings.shifts_px or np.zeros((settings.angles, 2)), np.float32) / settings.bin
         self._offsets, self._spare, self._rows = np.zeros(settings.angles, int), 0, geometry.rows
@@ -44,6 +46,26 @@ class Mover:
             lens = xcenter, ycenter + self._spare - offset
             _native.move(band[some], shifts[some], self._factors, out[some], *sizes, self._slope, *lens)
         return out
+
+    def sideways(self, numbers: np.ndarray, row: int, lines: np.ndarray) -> np.ndarray:
+        """Undoes only the moves across the axis, in these projections' lines of one binned row of the detector."""
+        shifts, out = np.zeros((len(numbers), 2), np.float32), np.empty(lines.shape, np.float32)
+        shifts[:, 0], (xcenter, ycenter) = self._across(numbers, row), self._center
+        sizes = 0, 1, lines.shape[1], 0
+        _native.move(np.ascontiguousarray(lines), shifts, self._factors, out, *sizes, 0, xcenter, ycenter - row)
+        return out
+
+    def sources(self, numbers: np.ndarray, row: int, columns: np.ndarray) -> np.ndarray:
+        """(projection, column): where on the detector `sideways` takes these columns from."""
+        places, (xcenter, ycenter) = self._across(numbers, row)[:, None] + columns.astype(float), self._center
+        if not len(self._factors):
+            return np.asarray(places)
+        radii = np.sqrt(np.square(places - xcenter) + (row - ycenter) * (row - ycenter))
+        return np.asarray(xcenter + (places - xcenter) * polyval(radii, self._factors))
+
+    def _across(self, numbers: np.ndarray, row: int) -> np.ndarray:
+        heights = np.float32(row - self._middle_row) - self._shifts[numbers, 1]
+        return np.asarray(self._shifts[numbers, 0] + heights * np.float32(self._slope))
 
     def homes(self, numbers: Sequence[int] | np.ndarray) -> np.ndarray:
         """(projection, line): the row of the band that each line's middle is on, or in a helix near."""

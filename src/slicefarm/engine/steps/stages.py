@@ -14,7 +14,7 @@ from slicefarm.engine.steps.hosts import Hosts
 from slicefarm.engine.steps.moving import Mover
 from slicefarm.engine.steps.own import hardened, sorted_median
 from slicefarm.engine.steps.phase import Retriever
-from slicefarm.engine.steps.stripes import Steadier, remove_rings
+from slicefarm.engine.steps.stripes import Finder, Moves, Steadier
 from slicefarm.engine.steps.trial import NOT_DETERMINISTIC
 from slicefarm.engine.threads import Threads
 from slicefarm.model.engines import AsIn11
@@ -63,12 +63,19 @@ def stages_for(
     steps = [step for step in settings.own_steps if step.found.stage != "slice"]
     needed = [rows_for(steps[done:], rows, settings.slices) for done in range(len(steps) + 1)]
     stages, band = list[Stage](), _rows_moved(settings, rows)
+    numbers = np.array(settings.used("projections"))
+
+    def finder() -> Finder:
+        mover = Mover(settings, rows, read)
+        moves = Moves(mover, numbers, mover.places([numbers[len(numbers) // 2]])[0].tolist())
+        centers = resampler.centers(np.array([center], float))
+        return Finder(resampler.settings.chosen, readings, centers, threads, moves if settings.is_mapped else None)
+
     if settings.ring_method == "sorting":
         reach = round(2 * (settings.ring_strength or 1))
         stages.append(OnSinograms(partial(_each_row, lambda _, sinogram: sorted_median(sinogram, reach), threads)))
     elif settings.removes_rings_first:
-        centers = resampler.centers(np.array([center], float))
-        stages.append(OnSinograms(partial(remove_rings, resampler.settings.chosen, readings, centers, threads)))
+        stages.append(OnSinograms(finder().remove))
     if settings.paganin:
         own, lone = within(band, read), Threads(1, threads.instruction_set)
         stages += [OnProjections(partial(samples.keep, rows=homes))] * (not settings.steps)
@@ -77,10 +84,10 @@ def stages_for(
         else:
             stages.append(OnProjections(Retriever(Filter.of(settings), detector, readings, own, lone)))
     if settings.is_mapped:
-        mover, numbers = Mover(settings, needed[0], band), np.array(settings.used("projections"))
+        mover = Mover(settings, needed[0], band)
         moving = OnProjections(lambda first, lines: mover.moved(numbers[first:][: len(lines)], lines))
         if settings.steadies_stripes:
-            steadier = Steadier(resampler.settings.chosen, readings, threads)
+            steadier = Steadier(finder())
             stages.append(OnSinograms(partial(steadier.learn, mover, numbers)))
             stages.append(OnProjections(lambda first, it: moving.run(first, it - steadier.stripes) + steadier.mean))
         else:

@@ -4,6 +4,7 @@ import pytest
 
 from slicefarm.bridges.pixels import UnusableError
 from slicefarm.bridges.pva.plan import VARIABLES, plan_from
+from slicefarm.model.exposures import exposure_share
 
 USUAL = {"NumAngles": 60, "RotationStart": 5.0, "RotationStep": 3.0, "NumFlatFields": 2}
 FPGA = {
@@ -56,3 +57,5 @@ def test_an_option_replaces_the_fpgas_variable_too():
 def test_flats_with_an_exposure_of_their_own_are_noted():
     assert not plan_from(USUAL | {"DifferentFlatExposure": "Same"}).notes
     assert "not scaled" in plan_from(USUAL | {"DifferentFlatExposure": "Different"}).notes[0]
+    times = {"DifferentFlatExposure": "Different", "FlatExposureTime": 0.02, "ExposureTime": 0.1}
+    assert exposure_share(plan_from(USUAL | times).notes) == 5

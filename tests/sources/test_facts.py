@@ -8,6 +8,7 @@ import pytest
 import tifffile
 
 from slicefarm.model.errors import Problem
+from slicefarm.model.exposures import exposure_share
 from slicefarm.sources.dxchange import write_dxchange
 from slicefarm.sources.files import Choices, open_scan
 from slicefarm.sources.files.comparison import differences
@@ -436,3 +437,12 @@ def test_background_frames_are_left_out(h5):
     keys = np.r_[KEYS[:4], 4, KEYS[4:]]
     read = Read(nxtomo(h5, data=STACK[order], image_key=keys, angles=(STACK_ANGLES[order], "deg")))
     assert read.is_the_scan() and "background are left out: 4." in read.notes
+
+
+@pytest.mark.parametrize(("choice", "share"), [(b"Different", 4), (b"Same", 1)])
+def test_tomoscan_s_flats_may_have_an_exposure_of_their_own(h5, choice, share):
+    with h5py.File(dxchange(h5), "r+") as file:
+        file["measurement/instrument/detector/exposure_time"] = [0.1]
+        file["process/acquisition/flat_fields/flat_exposure_time"] = [0.025]
+        file["process/acquisition/flat_fields/different_flat_exposure"] = np.array([choice])
+    assert exposure_share(Read(h5).settings.notes) == share

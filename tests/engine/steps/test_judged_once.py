@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from slicefarm import engine
 from slicefarm.engine.steps.trial import with_tried_steps
 from slicefarm.model.engines import for_engine
+from slicefarm.model.exposures import exposure_note
 from slicefarm.model.lens import Lens
 from slicefarm.model.scan import ScanSettings
 from tests.engine.steps.scans import SMALL, Held, error
@@ -73,6 +74,15 @@ def test_a_steep_curve_and_a_step_are_not_clipped(threads):
     truth = 100 * scan.volume_of(hardened / 100, threads)
     assert error(scan.volume(threads, beam_hardening=(1, 0, 0, 0.1)), truth) < 0.01
     assert error(scan.volume(threads, steps=["scale_projection:factor=50"]), 50 * scan.volume(threads)) < 1e-4
+
+
+@pytest.mark.parametrize("share", [1 / 3, 5])
+def test_beam_hardening_allows_for_flats_of_another_exposure(threads, share):
+    scan, curve = Held(SMALL.but(rows=4)), {"beam_hardening": (1, 0.3)}
+    right, dark = scan.volume(threads, **curve), scan.frames["darks"].mean(axis=0)
+    scan.frames["flats"] = np.rint(dark + (scan.frames["flats"] - dark) / share).astype("u2")
+    assert error(scan.volume(threads, **curve), right) > 0.2
+    assert error(scan.volume(threads, **curve, notes=("Another.", exposure_note(2e-5, 2e-5 * share))), right) < 0.005
 
 
 def test_phase_retrieval_in_a_helix_does_without_the_rows_behind_slits(threads):

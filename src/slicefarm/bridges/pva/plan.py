@@ -8,11 +8,16 @@ from typing import Annotated, Literal
 import msgspec
 
 from slicefarm.bridges.pixels import UnusableError
+from slicefarm.model.exposures import exposure_note
 from slicefarm.model.scan import MAX_ANGLES, MAX_PROJECTIONS, MAX_REFERENCE_FRAMES, FrameKind
 
 _Mode = Literal["Start", "End", "Both", "None"]
 _Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_REFERENCE_FRAMES)]
 _SUBMIT = "Submit the HDF5 file that tomoscan writes."
+_UNSCALED = (
+    "The flats have an exposure of their own (DifferentFlatExposure), and are not scaled. Beam hardening would be "
+    f"wrong without FlatExposureTime and ExposureTime. {_SUBMIT}"
+)
 
 
 class _Common(msgspec.Struct, rename="pascal"):
@@ -33,6 +38,8 @@ class _Optional(msgspec.Struct, rename="pascal"):
     dark_field_value: float = 0.0
     flat_field_value: float = 0.0
     different_flat_exposure: str | None = None
+    flat_exposure_time: float = 0.0
+    exposure_time: float = 0.0
     scan_type: str | None = None
     rise_px: float | None = msgspec.field(default=None, name="PixelsYPer360Deg")
     stream_scan_type: str | None = None
@@ -145,6 +152,7 @@ def plan_from(variables: Mapping[str, object], given: Mapping[str, object] | Non
     ]
     taken = {kind for kind, count, mode in phases if count and mode != "None"}
     is_unscaled = "flats" in taken and optional.different_flat_exposure == "Different"
+    times_s = optional.flat_exposure_time, optional.exposure_time
     return Plan(
         start_deg=scan.rotation_start,
         step_deg=scan.rotation_step,
@@ -157,7 +165,7 @@ def plan_from(variables: Mapping[str, object], given: Mapping[str, object] | Non
         helical_rows_per_turn=-optional.rise_px if optional.scan_type == "Helical" and optional.rise_px else None,
         takes_extra_frames=optional.mcs_prefix is not None or optional.micro_ct == "Yes",
         is_triggered=any((optional.encoder_counts, optional.interlaced_mode, optional.mcs_prefix)),
-        notes=("The flats have an exposure of their own (DifferentFlatExposure), and are not scaled.",) * is_unscaled,
+        notes=(exposure_note(*times_s) if min(times_s) > 0 else _UNSCALED,) * is_unscaled,
     )
 
 

@@ -9,7 +9,7 @@ import numpy as np
 from slicefarm.engine.paganin import Filter
 from slicefarm.engine.sectors.noise import Samples
 from slicefarm.engine.steps import as_in_11
-from slicefarm.engine.steps.detector import Detector, resampler_of
+from slicefarm.engine.steps.detector import Detector, line_integrals, resampler_of
 from slicefarm.engine.steps.hosts import Hosts
 from slicefarm.engine.steps.moving import Mover
 from slicefarm.engine.steps.own import hardened, sorted_median
@@ -18,6 +18,7 @@ from slicefarm.engine.steps.stripes import Finder, Moves, Steadier
 from slicefarm.engine.steps.trial import NOT_DETERMINISTIC
 from slicefarm.engine.threads import Threads
 from slicefarm.model.engines import AsIn11
+from slicefarm.model.exposures import exposure_share
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.steps import BLOCK_ROWS, Step, failed, rows_for, widened
 
@@ -93,6 +94,10 @@ def stages_for(
         else:
             stages.append(moving)
     stages += [OnProjections(samples.keep)] * (not (settings.paganin or settings.steps))
+    share = 1 if isinstance(settings, AsIn11) else exposure_share(settings.notes)
+    if share != 1 and (settings.beam_hardening or steps):
+        of_air = line_integrals(np.full((1, 1, 2), share, np.float32)).item(0)
+        stages.append(OnProjections(lambda _, lines: lines - np.float32(of_air)))
     if coefficients := settings.beam_hardening:
         stages.append(OnProjections(lambda _, lines: hardened(lines, coefficients)))
     for step, given, wanted in zip(steps, needed, needed[1:], strict=False):

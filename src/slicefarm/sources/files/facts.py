@@ -13,6 +13,7 @@ from dataclasses import replace
 import numpy as np
 
 from slicefarm.model.errors import invalid
+from slicefarm.model.exposures import exposure_note
 from slicefarm.model.flips import FLIPPED_BACK, SIDES
 from slicefarm.model.scan import MAX_REFERENCE_FRAMES, FrameKind
 from slicefarm.model.selection import runs
@@ -171,10 +172,7 @@ class Corrections:
                 self._notes.append(f"The {kind} have exposures from {low:g} to {high:g} s, which are not evened out.")
         own_s, flats_s = (float(np.median(times[kind] or times["projections"])) for kind in ("projections", "flats"))
         if not _are_close(flats_s, own_s):
-            self._notes.append(
-                f"The flats have an exposure of {flats_s:g} s, and the projections of {own_s:g} s. They are not "
-                "scaled, since a factor on whole frames hardly changes a slice."
-            )
+            self._notes.append(exposure_note(flats_s, own_s))
         own = of_flats = self._nearest_darks("projections", own_s)
         if not flats_have_theirs and not _are_close(flats_s, own_s):
             of_flats = self._nearest_darks("flats", flats_s)

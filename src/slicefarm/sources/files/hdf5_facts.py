@@ -23,6 +23,8 @@ _ATTRIBUTES = "instrument/NDAttributes", f"{_DETECTOR}/NDAttributes", "NDAttribu
 _DESTINATIONS = "HDF5FrameLocation", "SaveDest"
 _EXPOSURES = "count_time", "acq_parameters/acq_expo_time", "AcquireTime", "ExposureTime"
 _OF_DXCHANGE = "/measurement/instrument/detector/exposure_time"
+_OF_FLATS = "/process/acquisition/flat_fields"
+"""Where tomoscan says whether they had an exposure of their own."""
 _MASK = re.compile(r"pixel_mask(_[0-9]+)?|data_mask")
 _BAD_BITS = 0xFFFF
 """A mask's higher bits only describe a pixel."""
@@ -128,6 +130,10 @@ class _Surroundings:
 
     def exposures_s(self) -> list[float | None]:
         places = [*itertools.product((*self._detectors, *self._attributes), _EXPOSURES), (self._file, _OF_DXCHANGE)]
+        is_other = f"{_OF_FLATS}/different_flat_exposure"
+        if self._path.name == "data_white" and self._has(PurePosixPath(is_other)):
+            is_different = hdf5.text(hdf5.get(self._file, is_other)) == "Different"
+            places[:0] = [(self._file, f"{_OF_FLATS}/flat_exposure_time")] * is_different
         for group, name in places:
             if (field := self._numbers(group, name)) is None or not field.size:
                 continue

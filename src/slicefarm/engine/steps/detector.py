@@ -19,6 +19,7 @@ from slicefarm.engine.storeys import within_scan
 from slicefarm.engine.summing import equal_runs
 from slicefarm.engine.verdicts import FILL, GOOD, READING, listed
 from slicefarm.engine.zingers import Zingers
+from slicefarm.model.engines import AsIn11
 from slicefarm.model.recipe import Flaws
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, ScanSettings
 from slicefarm.model.sectors import late_flats
@@ -132,7 +133,7 @@ class Calibration:
     @functools.cached_property
     def late_lines(self) -> np.ndarray:
         """What the late flats add to ln T, steadily and by its share. They are NaN where that takes the exact pass."""
-        steady = -line_integrals(steady_factors(FlatField(*self.whole[:3]), self.field)[None])[0]
+        steady = self._filled(steady_factors(FlatField(*self.whole[:3]), self.field), self.field)
         return np.where(self._is_overturned & (not self.is_exact), np.float32(np.nan), [steady, self.whole.change])
 
     @functools.cached_property
@@ -145,6 +146,11 @@ class Calibration:
         others = np.isnan(whole.gain) != np.isnan(opening.gain), whole.on_darks != opening.on_darks
         on_flats = whole.on_flats[:, : opening.on_flats.shape[1]] != opening.on_flats
         return np.asarray(np.concatenate([*others, on_flats], axis=1).any(axis=1, keepdims=True))
+
+    def _filled(self, factors: np.ndarray, field: FlatField) -> np.ndarray:
+        """Their logarithms. A bad pixel takes its neighbours', as it does their counts."""
+        gain = np.ones_like(factors) if isinstance(self._settings, AsIn11) else field.gain * 0 + 1
+        return np.asarray(FlatField.of_gain(gain).logarithms(factors[None])[0])
 
     def _measured(self, unused: int) -> _Pixels:
         """Without so many of the last flats. A helix has all rows, whose scratch space would be too much at once."""
@@ -163,7 +169,7 @@ class Calibration:
             last = flats[np.argsort(good, axis=0, kind="stable")[-2:], np.arange(flats.shape[1])]
             apart = np.subtract(*field.logarithms(last))
             noise = (apart - middle(apart)).clip(-1, 1) * np.float32(0.5) * (good.sum(axis=0) > 1)[:, None]
-        logarithms = change.logarithms if change else noise[:, :0]
+        logarithms = self._filled(change.factors, field) if change else noise[:, :0]
         return _Pixels(*field, logarithms, noise, saturated, verdicts["darks"].T, verdicts["flats"].T)
 
 

@@ -260,6 +260,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [closing-flats-held-up-the-report](engine/closing-flats-held-up-the-report.md): Closing flats held up the report, and filled the workers' memory
 - [closing-flats-jam-staging](engine/closing-flats-jam-staging.md): Closing flats filled the staging room, and no projection was fetched
 - [closing-flats-run-backwards](engine/closing-flats-run-backwards.md): Closing flats were followed backwards, or miscounted
+- [corrected-data-judged-again](engine/corrected-data-judged-again.md): Corrected data went back into the sum as raw frames
 - [damaged-leading-flat-stalls](engine/damaged-leading-flat-stalls.md): A damaged leading flat stalled its scan
 - [deliver-lends-across-groups](engine/deliver-lends-across-groups.md): `bridge deliver` lent one group's flats to another's scans
 - [direct-writes-to-large-sectors](engine/direct-writes-to-large-sectors.md): A disk with large sectors refused every large frame
@@ -275,6 +276,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [found-centre-off-detector](engine/found-centre-off-detector.md): A centre beside the detector killed every worker, and then no coordinator could lead
 - [frames-without-flats-refused](engine/frames-without-flats-refused.md): A scan that never got its flats could not export its frames
 - [half-published-scan-never-ends-after-an-upgrade](engine/half-published-scan-never-ends-after-an-upgrade.md): A half published scan never ended after the engine's version changed
+- [hardening-on-flats-of-another-exposure](engine/hardening-on-flats-of-another-exposure.md): Beam hardening worked on flats of another exposure
 - [held-scan-gets-old-flats](engine/held-scan-gets-old-flats.md): A held scan got old flats after 50 later scans
 - [helix-with-a-drift](engine/helix-with-a-drift.md): A helix's drift, sweeps and warnings
 - [jumps-were-summed](engine/jumps-were-summed.md): Partly blocked views and some runs of flats were summed
@@ -301,6 +303,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [report-misses-faint-faults](engine/report-misses-faint-faults.md): The report missed faults near the noise, and blamed sound flats
 - [report-waits-for-a-missing-flat](engine/report-waits-for-a-missing-flat.md): A scan that lacked one flat or dark had an empty report
 - [reuse-takes-skipped-flats](engine/reuse-takes-skipped-flats.md): Borrowed flats included those that the lender skips
+- [ring-removal-ate-shifted-walls](engine/ring-removal-ate-shifted-walls.md): Ring removal ate walls and wires
 - [ring-removal-splits-a-tube](engine/ring-removal-splits-a-tube.md): Ring removal cut a crack into a tube beside the axis
 - [ring-strength-changes-grains](engine/ring-strength-changes-grains.md): A ring strength over 1 changed grains near the axis
 - [running-report-freezes](engine/running-report-freezes.md): A running scan's report froze

@@ -29,7 +29,7 @@ The native code has a path for such lines, which adds the logarithm of the gain,
 | Measure all noise in front of the map | A lens would have to assume the worst blur, which is about 15% more bytes by reckoning |
 
 **What still differs from a plain scan.** A plain sum applies closing flats and ring removal after it has filled pixels without counts, and after phase retrieval. The seam applies them before.
-Under 100 photons, or with phase retrieval, the two then differ by up to a third of the noise or 2% of the slice. Neither is wrong, and plain scans keep their bytes.
+Under 100 photons, or with phase retrieval, the two then differ by up to a third of the noise or 2% of the slice. Ring removal may also judge a borderline column otherwise. Neither is wrong, and plain scans keep their bytes.
 
 **A test leaned on the bug.** The manual's step subtracts a constant from each line, which changes no slice. Its test asked for a change of 1%, and got it from the made-up flats.
 

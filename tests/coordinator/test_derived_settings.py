@@ -13,6 +13,7 @@ from slicefarm.coordinator.core.reruns import keeps_center, plan_rerun
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.errors import Problem
+from slicefarm.model.exposures import exposure_note, exposure_share
 from slicefarm.model.flips import FLIPPED_BACK
 from slicefarm.model.old_formats import upgraded_settings
 from slicefarm.model.recipe import CHECK_THE_CENTER, CenterSearch, Flaws, LeftOut, Recipe, Rerun, Sweep
@@ -181,6 +182,13 @@ def test_a_rerun_takes_no_flats_that_were_flipped_otherwise():
     source = saved("g/a", replace(TURN, notes=(f"The detector is flipped upside down, {FLIPPED_BACK}.",)))
     with pytest.raises(Problem, match="may be mirrored"):
         plan_rerun(source, Rerun(flats_from="g/3"), lender=LENDERS["g/3"])
+
+
+def test_a_rerun_keeps_the_exposure_of_its_flats_unless_it_takes_unlike_ones():
+    source, alike = (saved(name, replace(TURN, notes=(exposure_note(0.3, 0.1),))) for name in ("g/a", "g/b"))
+    for lender, share in (None, 1 / 3), (alike, 1 / 3), (LENDERS["g/3"], 1):
+        asked = Rerun(beam_hardening=(1, 0.3), flats_from=lender and lender.name)
+        assert exposure_share(plan_rerun(source, asked, lender=lender)[0].notes) == pytest.approx(share)
 
 
 def test_the_frames_that_an_incomplete_rerun_left_out_have_the_originals_numbers(monkeypatch):

@@ -12,6 +12,6 @@ A model testing public file formats from outside gave tomoscan's flats three tim
 | A new field of the settings | Clients and nodes of 0.11.0 refuse unknown fields, so they could no longer read plain scans of such files |
 | Fold the constant into the coefficients | A recipe that is passed on would fold it in twice |
 
-**Limit.** A scan with another scan's flats does not know their exposure, and neither does a file that does not record it.
+**Limit.** A scan with another scan's flats does not know their exposure, unless it is a re-run and both scans note the same share. Nor does a file that records none.
 
 **Tests.** `test_beam_hardening_allows_for_flats_of_another_exposure`, and those of the notes in `tests/sources/test_facts.py` and `tests/bridges/test_plan.py`.

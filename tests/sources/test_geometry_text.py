@@ -41,7 +41,7 @@ def test_ordinary_ways_of_saving_shifts_work(saved, text):
     ["dy dx", "dY (px),dX (px)", "Y shift,X shift", "yshift,xshift", "offset_y,offset_x", "Δy;Δx", "rows\tcolumns",
      "columns: dy dx", "Vertical [pixels], Horizontal [pixels]", "deltaY deltaX",
      "Columns: row shift, column shift", "X-ray drift (dy, dx)", "column 2: dx\n# column 1: dy",
-     "col 1 = y, col 2 = x"],
+     "col 1 = y, col 2 = x", "Axial shift,Lateral shift", "columns: vertical, horizontal"],
 )  # fmt: skip
 def test_titles_may_put_the_rows_first(saved, mark, titles):
     assert read_shifts(saved(f"{mark}{titles}\n-2 1.5\n")) == ((1.5, -2),)
@@ -51,7 +51,8 @@ def test_titles_may_put_the_rows_first(saved, mark, titles):
     "titles",
     ["dx (mm),dy (mm)", "dx,dy\num,um", "sx,sy", "# sx sy", "angle,dx", "y,z", "a,b", "# in mm", "# dx dy\ndy,dx",
      "# first the rows' shift, last the columns'", "dx (deg), dy (deg)", "# scan 12, dy, dx",
-     "# vertical first", "# dx second, dy first", "# dy\n# dx", "# column 0: dy"],
+     "# vertical first", "# dx second, dy first", "# dy\n# dx", "# column 0: dy",
+     "dx,dy # mm", "axis0,axis1", "# axis0 axis1", "Inner shift,Outer shift"],
 )  # fmt: skip
 def test_titles_that_are_not_understood_are_refused(saved, titles):
     with pytest.raises(Problem, match=r"Line \d of a.txt, .* titles that are not understood"):

@@ -336,6 +336,8 @@ class Origin(msgspec.Struct, frozen=True, kw_only=True):
 
     def frame_slots(self, settings: ScanSettings) -> Iterator[str]:
         """For each frame of the re-run with these settings, by position, its slot in the scan that has it."""
+        if not any(self.missing_frames.values()):
+            return settings.frame_slots()
         return (slot(kind, i) for kind in FRAME_KINDS for i in self.numbers(kind, range(settings.count(kind))))
 
 

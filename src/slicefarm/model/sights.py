@@ -36,7 +36,8 @@ class Turning:
     def without_two_angles(self, windows: "Windows", usable: Sequence[int]) -> range | None:
         """The first such window."""
         own = windows.among(usable)
-        first, last = (self.angles_deg[as_array(usable).take(at, mode="clip")] for at in (own.first, own.stop - 1))
+        ends = np.array([own.first, own.stop - 1]).clip(0, len(usable) - 1)
+        first, last = self.angles_deg[ends if len(usable) == len(self.angles_deg) else as_array(usable)[ends]]
         lacking = np.flatnonzero((own.lengths < 2) | (first == last))
         return range(windows.first[lacking[0]], windows.stop[lacking[0]]) if lacking.size else None
 
@@ -63,6 +64,8 @@ class Windows(NamedTuple):
 
     def among(self, numbers: Sequence[int]) -> "Windows":
         """As places in this ascending list of projections."""
+        if isinstance(numbers, range) and not numbers.start:
+            return Windows(self.first.clip(None, len(numbers)), self.stop.clip(None, len(numbers)))
         listed = as_array(numbers)
         return Windows(listed.searchsorted(self.first), listed.searchsorted(self.stop))
 

@@ -3,6 +3,7 @@
 Finding out walks over every frame. So re-runs that use the same frames share the answer, and a takeover does it once.
 """
 
+import itertools
 from dataclasses import dataclass
 from weakref import WeakValueDictionary, ref
 
@@ -28,12 +29,10 @@ def borrow(origin: Origin, settings: ScanSettings, *sources: Queued) -> Borrowed
     """The sources are the original, and any scan that lends flats and darks."""
     key = *map(settings.count, FRAME_KINDS), msgspec.msgpack.encode(origin.missing_frames), *map(ref, sources)
     if not (borrowed := _in_use.get(key)):
-        first, slots = settings.position("projections", 0), origin.frame_slots(settings)
-        frames = [(sources[-1 if here < first else 0], place) for here, place in enumerate(slots)]
-        positions = [
-            {scan.unsaved.position(place): here for here, (owner, place) in enumerate(frames) if owner is scan}
-            for scan in sources
-        ]
-        inputs = inputs_digest(owner.records[place] for owner, place in frames)
+        slots = list(origin.frame_slots(settings))
+        lent = settings.position("projections", 0) if sources[1:] else 0
+        parts = [(sources[0], lent, slots[lent:]), (sources[-1], 0, slots[:lent])][: len(sources)]
+        positions = [dict(zip(map(scan.unsaved.position, own), itertools.count(first))) for scan, first, own in parts]
+        inputs = inputs_digest(itertools.chain(*(map(scan.records.__getitem__, own) for scan, _, own in parts[::-1])))
         borrowed = _in_use[key] = Borrowed(positions, inputs)
     return borrowed

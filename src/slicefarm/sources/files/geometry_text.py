@@ -21,7 +21,7 @@ _TITLES = (
     "has titles that are not understood. Shifts are in pixels. Write `dx,dy` if the one towards higher columns comes "
     "first, and `dy,dx` if the one towards higher rows does."
 )
-_MOST_TITLES, _LONGEST_TITLE = 40, 400
+_LONGEST_TITLE = 1000
 _LENS = "Discorpy saves a line for each of xcenter, ycenter, factor0, factor1 and so on, such as `xcenter = 1023.5`."
 
 
@@ -36,12 +36,13 @@ def read_shifts(path: Path) -> StoredShifts:
     shifts, orders = list[tuple[float, float]](), set[bool]()
     for number, line, comment in _lines(_text(path)):
         with reading(path, csv.Error):
-            cells = _cells(line) if line else [comment]
+            cells = _cells(line) if line else []
         if not shifts and not (line and _has_numbers(cells)):
-            titles = titles_of([cell[:_LONGEST_TITLE] for cell in cells[:_MOST_TITLES]], is_comment=not line)
-            orders |= {titles.rows_first} if titles.rows_first is not None else set()
-            if not titles.is_understood or len(orders) > 1:
-                raise invalid(f"Line {number} of {path.name}, {(line or comment)[:40]!r}, {_TITLES}")
+            for text, is_comment in (line, False), (comment, True):
+                titles = titles_of(text[:_LONGEST_TITLE], is_comment)
+                orders |= {titles.rows_first} if titles.rows_first is not None else set()
+                if not titles.is_understood or len(orders) > 1:
+                    raise invalid(f"Line {number} of {path.name}, {text[:40]!r}, {_TITLES}")
         elif line and len(cells) != 2:
             raise invalid(f"Line {number} of {path.name}, {line[:40]!r}, has {len(cells)} values. {_SHIFTS}")
         elif line:

@@ -5,7 +5,9 @@ from typing import NamedTuple
 
 _MOVE = r"(?:shift|offset|delta|drift|move|motion|disp(?:lacement)?|trans(?:lation)?)s?"
 _LETTER = re.compile(rf"(?:d|δ|{_MOVE})?([xuyvz])(?:{_MOVE})?")
-_WORD = re.compile(rf"(?:d|δ|{_MOVE})?(col(?:umn)?s?|hor\w*|across|sideways|rows?|vert\w*|down)(?:{_MOVE})?")
+_WORD = re.compile(
+    rf"(?:d|δ|{_MOVE})?(col(?:umn)?s?|hor\w*|across|sideways|lateral|rows?|vert\w*|down|axial)(?:{_MOVE})?"
+)
 _PLAIN = re.compile(rf"{_MOVE}|px|pix|pixels?|in|and|then|of|the|d|δ|axis|direction|units?")
 _LENGTH = re.compile(r"[nuμcm]m|(?:nano|micro|milli|centi)?met(?:er|re)s?|microns?")
 _ORDER = re.compile(r"first|second|last|before|after|left|right|st|nd|swapped|reversed?|inverted|negated")
@@ -23,12 +25,12 @@ class Titles(NamedTuple):
     is_understood: bool = True
 
 
-def titles_of(cells: list[str], is_comment: bool) -> Titles:
+def titles_of(line: str, is_comment: bool) -> Titles:
     """Other lines may be remarks. A comment is taken for one only if it cannot speak against the order or the unit."""
-    text = _HARMLESS.sub(" ", " ".join(cells).casefold())
+    text = _HARMLESS.sub(" ", line.casefold())
     numbers, words = _NUMBERED.findall(text), re.findall(r"[^\W\d_]+", _NUMBERED.sub(" ", text))
     letters = [match[1] in "yvz" for match in map(_LETTER.fullmatch, words) if match]
-    named = [match[1][0] in "rvd" for match in map(_WORD.fullmatch, words) if match]
+    named = [match[1].startswith(("r", "v", "d", "ax")) for match in map(_WORD.fullmatch, words) if match]
     sides = letters if len(set(letters)) == 2 or not named else named
     has_both, is_in_order = len(set(sides)) == 2, sides == sorted(sides)
     if words and all(any(kind.fullmatch(word) for kind in (_LETTER, _WORD, _PLAIN)) for word in words):
@@ -37,13 +39,15 @@ def titles_of(cells: list[str], is_comment: bool) -> Titles:
             return Titles(min(orders), len(orders) == 1)
         if has_both and not numbers and (is_in_order or sides == sorted(sides, reverse=True)):
             return Titles(sides[0])
-        if not sides:
-            return Titles()
+        if not sides:  # Programs count the axes either way round.
+            return Titles(is_understood="axis" not in words)
     may_differ = bool(numbers) or any(map(_ORDER.fullmatch, words)) or not (is_comment and has_both and is_in_order)
     has_length = any(map(_LENGTH.fullmatch, words)) or (has_both and "m" in words)
     if has_length or _are_twins(words) or (may_differ and any(letters + named)) or (numbers and sides):
         return Titles(is_understood=False)
-    is_a_pair = len(cells) == 2 and not all(" " in cell for cell in cells)
+    cells = re.split(r"[,;\t]+" if re.search(r"[,;\t]", line) else " +", line.casefold())
+    phrases = [set(cell.split()) for cell in cells]
+    is_a_pair = len(cells) == 2 and (min(map(len, phrases)) < 2 or bool(phrases[0] & phrases[1]))
     return Titles(is_understood=is_comment or not is_a_pair)
 
 

@@ -16,6 +16,8 @@ These were judged by reasoning, and only the last was built. An overdue call kee
 Trials belong to no accepted scan. Behind all work they would wait for a whole backlog, and keep an urgent scan out. So each scan with a deadline lends them 1.2 s, of the 2 s that later work may cost it, and gets that back whenever it has caught up with its frames.
 The price: while scans with deadlines fill every core, a step that takes long to import is not tried, and its scan gets 503.
 
+A worker that joins tries an accepted scan's steps at that scan's place in the queue. The first version treated those like any trial, so after a restart an earlier scan waited for a whole later one, as a model showed from outside.
+
 A step that is not installed is refused from the list of entry points, with no process. A group has two trials at a time, and they count in its usage.
 
 ## The memory

@@ -48,12 +48,13 @@ def _install_in_net() -> None:
 
 def _install_in_engine() -> None:
     """A team's bytes do not depend on its size, and real threads would only cost time."""
-    from checker.sim.steps import Host
+    from checker.sim.steps import Host, require_installed
     from slicefarm import engine
     from slicefarm.engine import _native
-    from slicefarm.engine.steps import hosts
+    from slicefarm.engine.steps import hosts, trial
 
     replace(hosts, Host=Host)
+    replace(trial, require_installed=require_installed)
     replace(_native, new_team=functools.partial(lambda real, _: real(1), _native.new_team))
     replace(engine, fingerprints=functools.partial(dict, engine.fingerprints()))
 

@@ -443,6 +443,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [backup-over-stale-wal](recovery/backup-over-stale-wal.md): A SQLite backup under a later log rolled the ledger back unseen
 - [deleted-since-the-backup-called-lost](recovery/deleted-since-the-backup-called-lost.md): A scan that was deleted after the ledger's backup was called lost
 - [ending-a-restored-scan-drops-frames](recovery/ending-a-restored-scan-drops-frames.md): Ending a restored scan dropped its later frames
+- [finalize-fails-a-scan-with-steps](recovery/finalize-fails-a-scan-with-steps.md): After `finalize`, a series with a step failed when it resumed
 - [going-back-unprepares-stalled-scans](recovery/going-back-unprepares-stalled-scans.md): After a return to 0.9.0, `rebuild` left out stalled scans
 - [one-bad-item-stops-rebuild](recovery/one-bad-item-stops-rebuild.md): One bad folder stopped `rebuild`, and a missing archive did not
 - [rebuild-cancels-a-complete-rerun](recovery/rebuild-cancels-a-complete-rerun.md): `rebuild` called a complete re-run cancelled

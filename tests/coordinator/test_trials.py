@@ -156,3 +156,16 @@ def test_lost_slices_of_a_step_that_no_worker_has_any_more_give_up_their_place_a
     stage.wait(0.2)
     assert not stage.farm.restoring.audited(scan, scan, ["slices/3"], []) and not stage.farm.catalog.restoring
     assert "no worker has the scan's steps as they were" in str(stage.farm.statuses.of(scan).warnings)
+
+
+@pytest.mark.parametrize("published", [0, 1])
+def test_a_scan_keeps_its_engine_through_finalize_while_no_worker_has_tried_its_steps(published):
+    answer(stage := Stage(), found(), found())
+    stage.save(scan := stage.accept("g/a", ASKED))
+    own = scan.header.engine
+    for row in range(published):
+        stage.result("w0", scan, row, engine=own)
+    stage.farm.staffing.engine = "fourier-99:0"
+    stage.workers = {name: {"other_engines": ("fourier-99:0",)} for name in stage.workers}
+    stage.wait(2)
+    assert (scan.header.engine, scan.header.phase) == (own, "active")

@@ -37,25 +37,25 @@ def jobs_with(*changes):
 
 def test_a_job_with_steps_gets_the_cores_that_earlier_jobs_leave():
     jobs, line = jobs_with({"steps": STEPS}, {}, {"steps": STEPS}), Line(2)
-    line.draw_up(jobs, [], {jobs[1]: [0, 1]}, NONE)
+    line.draw_up(jobs, {}, {jobs[1]: [0, 1]}, NONE)
     assert line.cores_left == {jobs[0].task: 2, jobs[2].task: 0} and line.held_back == {jobs[2]}
 
 
 def test_later_jobs_wait_for_an_earlier_step_unless_it_is_overdue():
     jobs, line = jobs_with({"steps": STEPS}, {}, {"steps": STEPS}), Line(2)
     jobs[0].computing, calls = 1, Counter({jobs[0].task: 2})
-    line.draw_up(jobs, [], {}, NONE._replace(on_time=calls))
+    line.draw_up(jobs, {}, {}, NONE._replace(on_time=calls))
     assert line.held_back == set(jobs[1:])
-    line.draw_up(jobs, [], {}, NONE._replace(overdue=calls))
+    line.draw_up(jobs, {}, {}, NONE._replace(overdue=calls))
     assert not line.held_back
-    line.draw_up(jobs, [], {}, NONE)  # It is summing.
+    line.draw_up(jobs, {}, {}, NONE)  # It is summing.
     assert line.held_back == set(jobs[1:]) and not line.cores_left[jobs[2].task]
 
 
 def test_trials_go_ahead_of_a_scan_only_while_it_can_spare_the_time():
     def cores_of_a_trial(job, lost_s):
         for seconds in (lost_s, 0):
-            line.draw_up([job], ["trial"], {job: [0, 1]}, NONE)
+            line.draw_up([job], {"trial": ()}, {job: [0, 1]}, NONE)
             line.time_passed(seconds)
         return line.cores_left["trial"]
 
@@ -63,6 +63,14 @@ def test_trials_go_ahead_of_a_scan_only_while_it_can_spare_the_time():
     assert [cores_of_a_trial(urgent, 0.5) for _ in range(4)] == [2, 2, 0, 0]
     urgent.staged.clear()
     assert cores_of_a_trial(urgent, 0) == cores_of_a_trial(patient, 1000) == 2
+
+
+def test_the_trial_of_an_accepted_scan_stays_ahead_of_later_scans():
+    (first, later), line = jobs_with({}, {}), Line(2)
+    for _ in range(2):
+        line.draw_up([first, later], {"new": (), "accepted": [later.scan.id]}, {first: [0], later: [1]}, NONE)
+        line.time_passed(5)
+    assert line.cores_left == {"accepted": 1, "new": 0}
 
 
 def test_the_processes_of_steps_borrow_from_the_sums_and_stay_within_the_limit():

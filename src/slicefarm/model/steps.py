@@ -128,6 +128,8 @@ class Trial(msgspec.Struct, frozen=True):
     """Whose usage it is."""
     is_brief: bool = False
     """The answer leaves out the values. A leader of 0.11.0 needs them."""
+    ahead_of: frozenset[str] = frozenset()
+    """That of an accepted scan has its place in the queue, before these of the worker's scans."""
 
 
 def with_found(steps: Iterable[Step], **changes: Any) -> tuple[Step, ...]:

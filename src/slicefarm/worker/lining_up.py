@@ -1,10 +1,10 @@
 """Giving a beamline's steps, and their trials, their places among a worker's other work. Pure.
 
-Each job may use the cores that the more urgent ones leave. Trials belong to no accepted scan, but must not wait for a
-whole backlog. So they go ahead of each scan until they have cost it what it can spare.
+Each job may use the cores that the more urgent ones leave. So may the trial of an accepted scan. Other trials have
+no place, but must not wait for a whole backlog. They go ahead of each scan until they have cost what it can spare.
 """
 
-from collections.abc import Collection, Hashable, Iterable, Mapping, Sequence
+from collections.abc import Collection, Hashable, Iterable, Mapping
 from typing import Any
 
 from slicefarm.engine.steps.turns import Calls
@@ -34,17 +34,20 @@ class Line:
     def draw_up(
         self,
         jobs: Collection[Job[Any]],
-        trials: Sequence[Hashable],
+        trials: Mapping[Hashable, Collection[str]],
         plain: Mapping[Job[Any], Iterable[Hashable]],
         calls: Calls,
     ) -> None:
-        """The most urgent job comes first. `plain` has the cores that each is using."""
+        """The most urgent job comes first. `plain` has the cores that each uses, and `trials` the scans behind."""
         busy = {job.scan.id for job in jobs if job.computing or job.summed or job.can_add_more or job.is_behind}
         behind = busy | {job.scan.id for job in jobs if job.computable and (job.unfetched or job.fetching)}
         self._lost_s, self._losing = {scan_id: self._lost_s.get(scan_id, 0) for scan_id in behind}, busy
         last = max((place for place, job in enumerate(jobs, 1) if not self._can_spare(job)), default=0)
         self.cores_left, self.held_back, seats, stepping = {}, set(), set[Hashable](), 0
-        for each in [*list(jobs)[:last], *trials, *list(jobs)[last:]]:
+        places: dict[Hashable, float] = {job: place for place, job in enumerate(jobs)}
+        for trial, later in trials.items():
+            places[trial] = min([last, *(places[job] for job in jobs if job.scan.id in later)]) - 0.5
+        for each in sorted(places, key=places.__getitem__):
             left = max(0, self._cores - len(seats))
             if not isinstance(each, Job):
                 self.cores_left[each], stepping = left, stepping + calls.on_time[each]

@@ -58,7 +58,7 @@ class Stepping:
             plain[chunk.job] += chunk.seats
         for batch in (batch for batch in self._conveyor.returns if not batch.slices):
             plain[batch.job].append(batch)
-        self._line.draw_up(jobs, trials, plain, self._hosts.turns.calls())
+        self._line.draw_up(jobs, {held: held.ahead_of for held in trials}, plain, self._hosts.turns.calls())
         self._hosts.turns.line_up(self._line.cores_left, self._cores, self._most_processes())
         on_time, overdue, _ = self._hosts.turns.calls()
         self._trying = {held: count / self._cores for held in trials if (count := on_time[held] + overdue[held])}

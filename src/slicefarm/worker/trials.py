@@ -31,6 +31,7 @@ class Held:
     answer: _Answer | None = None
     engines: list[str] = field(default_factory=list)
     """Those that it has shown this worker to run."""
+    ahead_of: frozenset[str] = frozenset()
 
     def rest(self) -> None:
         self.due_at_s, self.rest_s = time.monotonic() + self.rest_s, min(_LONGEST_REST_S, 2 * self.rest_s)
@@ -53,6 +54,8 @@ class Trials:
         known = self._held | {engine: held for held in self._held.values() for engine in held.engines}
         self._held = {it.id: known.get(it.id) or Held(it) for it in trials if it.steps or it.id in known}
         self.running = [held for held in self.running if held in self._held.values()]
+        for trial in (trial for trial in trials if trial.id in self._held):
+            self._held[trial.id].ahead_of = trial.ahead_of
         for key, held in self._held.items():  # The operator may yet install the scan's code here.
             if _is_engine(key) and key not in held.engines and held.due_at_s == math.inf and held.answer:
                 held.rest()
@@ -70,7 +73,8 @@ class Trials:
         now_s, most_bytes, taken = time.monotonic(), self._hosts.most_bytes, self._taken_bytes
         if held := next((it for it in self._held.values() if it.due_at_s <= now_s and it not in taken), None):
             size_bytes = trial_bytes(held.trial.sizes, most_bytes)
-            if not taken or (len(taken) < _MOST_AT_ONCE and sum(taken.values()) + size_bytes <= most_bytes):
+            is_first = not any(other.ahead_of or not held.ahead_of for other in taken)  # The others may be paused.
+            if is_first or (len(taken) < _MOST_AT_ONCE and sum(taken.values()) + size_bytes <= most_bytes):
                 taken[held] = size_bytes
                 self.running.append(held)
                 return held

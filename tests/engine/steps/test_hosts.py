@@ -190,8 +190,9 @@ def test_what_a_step_prints_is_logged_as_text(install, new_hosts, caplog, capfd)
 
 
 def test_a_step_finds_what_its_installation_has_added_to_the_path(install, new_hosts, tmp_path, monkeypatch):
-    """As a new .pth file does."""
-    install("import added\ndef level(data): return data", {"src/added.py": ""})
+    """As a new .pth file does. The worker's own path still has the folder of the last installation."""
+    install("import added\ndef level(data): return data", {"src/added.py": "", "old/added.py": "raise ImportError"})
+    sys.path.append(str(tmp_path / "old"))
     monkeypatch.setenv("PYTHONPATH", str(tmp_path / "src"))
     assert level(new_hosts()).found.digest
 

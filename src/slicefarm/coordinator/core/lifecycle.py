@@ -34,6 +34,7 @@ from slicefarm.model.moments import LedgerMoment
 from slicefarm.model.old_formats import predates_sectors
 from slicefarm.model.recipe import SOFTWARE, CenterSearch
 from slicefarm.model.selection import numbers_of
+from slicefarm.model.steps import without_steps
 
 _BUSY_STORES_FACTOR = 4
 """They may be holding a scan's frames back. If it stalled, its work would drop out of the forecast."""
@@ -257,11 +258,11 @@ class Lifecycle:
 
     def _adopt_new_engine(self, scan: Queued) -> None:
         """A scan keeps an engine that this release runs. One from before sectors takes the new one while it can."""
-        own, is_lacking = scan.header.engine, self._staffing.lacks_workers(scan)
+        own = scan.header.engine
+        is_lacking = self._staffing.lacks_engine(without_steps(own))  # For its steps it waits.
         if scan.header.ended or not (is_lacking or predates_sectors(own)):
             return
-        if (engine := self._staffing.engine_for(scan.declared)) == own:  # It waits for a worker with its steps.
-            return
+        engine = self._staffing.engine_for(scan.declared)
         if not scan.final_slices:
             self._catalog.change_header(scan, engine=engine, software=SOFTWARE)
         elif is_lacking or not keeps_bytes(own, scan.volume_settings, scan.sweep):

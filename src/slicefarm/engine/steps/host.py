@@ -213,7 +213,7 @@ def _told(error: BaseException) -> str:
 
 def _serve(parent: Connection) -> None:
     path, name, values = parent.recv()
-    sys.path[:] = dict.fromkeys([*path, *sys.path])  # A step that was installed since may have added to it.
+    sys.path[:] = dict.fromkeys([*sys.path, *path])  # Its own is the newer, if a step has been installed since.
     if isinstance(found := loaded(name, values), str):
         parent.send(_plain(found))
         return

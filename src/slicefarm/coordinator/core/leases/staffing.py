@@ -67,10 +67,13 @@ class Staffing:
 
     def lacks_workers(self, scan: Queued) -> bool:
         """The workers are sound, and none runs its engine."""
-        if scan.header.engine == self.engine or not self.admitting:
+        return self.lacks_engine(scan.header.engine)
+
+    def lacks_engine(self, engine: str) -> bool:
+        if engine == self.engine or not self.admitting:
             return False
         reports = [worker.report for worker in self._fleet.healthy_workers()]
-        return bool(reports) and all(it.runs(self.engine) and not it.runs(scan.header.engine) for it in reports)
+        return bool(reports) and all(it.runs(self.engine) and not it.runs(engine) for it in reports)
 
     def lacks_steps(self, scan: Queued) -> bool:
         """Every worker has tried its steps, and none has them as they were."""

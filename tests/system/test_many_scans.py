@@ -167,4 +167,9 @@ def test_python_takes_percentiles_and_arrays_and_an_unknown_home_is_refused_by_n
         assert list(found.grey_range) == grey_range(tmp_path / "own.npy")
         client.rerun(f"{group}/rock0", "fewer", Rerun(skip_projections=np.arange(3)))
         assert client.recipe(f"{group}/fewer").settings.skip_projections == (0, 1, 2)
+    clipped = tmp_path / "{name}-clipped.npy"
+    assert (
+        f"{group}/rock1: "
+        in slicefarm("export", f"{group}/rock1", clipped, "--bits", 8, "--grey-range", 0, 1e-9).stderr
+    )
     assert "not known here" in refusal("export", f"{group}/rock0", "~nobody-here/a.h5")

@@ -72,7 +72,7 @@ async def export(
             with passing_counter(bars, f"{'Frames' if form.frames else 'Slices'} of {scan} written") as show:
                 what, values = joined if stack else scan, shared if same_range else None
                 metadata = await form.write(client, what, outs[scan], show, values)
-        _tell(metadata, outs[scan])
+        _tell(metadata, outs[scan], f"{scan}: " * (NAME in str(out)))
 
     with progress_bars() as bars:
         batch = Batch(client, list(outs), bars if NAME in str(out) else None)
@@ -93,9 +93,9 @@ async def _outs(client: "AsyncClient", scans: list[str], out: Path) -> dict[str,
     return outs
 
 
-def _tell(metadata: "Metadata", out: Path) -> None:
+def _tell(metadata: "Metadata", out: Path, whose: str) -> None:
     bits, stack, frames = metadata.request.bits or 0, bool(metadata.request.stack), metadata.request.content == "frames"
-    warn(metadata.warnings)
+    warn(whose + text for text in metadata.warnings)
     what = "the frames" if frames else f"all {metadata.recipe.settings.slices:,} slices"
     what = f"{' x '.join(map(str, region.shape))} voxels" if (region := metadata.request.region) else what
     what = f"{len(range(*some)):,} volumes with {what}" if (some := metadata.request.volumes) else what

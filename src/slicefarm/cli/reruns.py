@@ -88,6 +88,7 @@ async def rerun(
         if rows is not None:
             own = replace(own, row_range=row_range(rows, (await client.recipe(one)).detector.volume_rows))
         done = await _run_again(client, one, names[one], own, bars)
+        warn(f"{done.name}: " * (NAME in name) + text for text in done.warnings)
         lost = " It is INCOMPLETE: it does without frames that never came." * done.incomplete
         told = f"All {done.final_slices:,} slices of {done.name} are final.{lost}"
         say(msgspec.json.encode(done).decode() if as_json else told)
@@ -164,6 +165,7 @@ async def sweep(
         )
         with progress_bars() as bars:
             done = await _run_again(client, whole, name, asked, bars)
+            warn(done.warnings)
             await pictures.save_scan(client, done.name, counter(bars, "Pictures"))
         flags = flags_for((await client.recipe(done.name)).settings, planned.name)
     finally:
@@ -212,5 +214,4 @@ async def _run_again(client: "AsyncClient", scan: str, name: str, changes: Rerun
     accepted = await when_there_is_room(lambda: client.rerun(scan, name, unhurried))
     async with telling_of_stalls(client, accepted.name):
         await follow(client, accepted.name, bars)
-    warn((done := await client.status(accepted.name)).warnings)
-    return done
+    return await client.status(accepted.name)

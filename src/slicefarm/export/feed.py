@@ -129,7 +129,7 @@ async def volumes_of(client: AsyncClient, scan: str, wanted: slice) -> tuple[int
         require_slices_to_come(scan, status)
         await client.wait(scan, 1)
     first, stop = wanted.start or 0, (status.volumes or 0) if wanted.stop is None else wanted.stop
-    if wanted.step is not None or not 0 <= first < stop <= (status.volumes or 0):
+    if wanted.step not in (None, 1) or not 0 <= first < stop <= (status.volumes or 0):
         raise invalid(f"The volumes are {first}:{stop}, but must hold some of 0:{status.volumes}, and nothing else.")
     return operator.index(first), operator.index(stop)
 

@@ -133,6 +133,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [pva-next-start-stalls-sound-scan](bridges/pva-next-start-stalls-sound-scan.md): A sound scan with a late frame stalled if the next began at once
 - [pva-one-closing-flat-stalls](bridges/pva-one-closing-flat-stalls.md): A scan with a single closing flat stalled
 - [pva-restart-strands-its-darks](bridges/pva-restart-strands-its-darks.md): A clean restart just after a scan's flats left the scan in the spool
+- [pva-scans-taken-while-tomoscan-was-away](bridges/pva-scans-taken-while-tomoscan-was-away.md): Scans that were taken while tomoscan was out of reach
 - [pva-skewed-clock-refuses-scan](bridges/pva-skewed-clock-refuses-scan.md): A camera's wrong clock can send a sound scan to `aside/`
 - [pva-slow-live-view-completes-scan](bridges/pva-slow-live-view-completes-scan.md): Slow live view completed a step scan
 - [pva-start-forgets-an-edit](bridges/pva-start-forgets-an-edit.md): A pvAccess bridge that started during a scan took the next scan's angles

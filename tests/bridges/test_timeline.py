@@ -226,3 +226,20 @@ def test_a_scan_that_may_hide_an_edit_from_before_the_bridges_start_says_so(firs
         timeline.hear(name, value, at(0), stamp_s)
     timeline.hear("StartScan", "Acquire", at(10))
     assert any("no time stamps" in note for note in plan(timeline, 12).notes) == is_warned
+
+
+@pytest.mark.parametrize("was_running", [True, False])
+@pytest.mark.parametrize("now", ["Done", "Acquire"])
+def test_no_scan_begins_with_frames_from_while_tomoscan_was_out_of_reach_and_started_or_ended_one(
+    timeline, was_running, now
+):
+    assert not plan(timeline, 11).is_blind
+    for value in ["Done"] * (not was_running):
+        timeline.hear("StartScan", value, at(12), stamp_s=712)
+    timeline.lose_touch(Span(13, 23))
+    timeline.hear("StartScan", now, Span(13, 23), stamp_s=722)
+    assert (during := plan(timeline, 18)).refusal and (during.is_blind or now == "Acquire")
+    timeline.hear("StartScan", "Done", at(30), stamp_s=730)
+    assert timeline.now().run > during.run or now == "Acquire"
+    timeline.hear("StartScan", "Acquire", at(40), stamp_s=740)
+    assert not (after := plan(timeline, 45)).refusal and not after.is_blind

@@ -124,6 +124,8 @@ class Plan:
     """How many it has been seen to start."""
     is_idle: bool = False
     """It was certainly running none."""
+    is_blind: bool = False
+    """It was out of reach, and may have ended this run and taken any others, with any variables."""
 
     @property
     def rotation(self) -> tuple[float, float, int, int]:

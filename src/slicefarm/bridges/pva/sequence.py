@@ -259,7 +259,8 @@ class Sequencer:
         is_due = self.numbering.ids_run_on and 0 <= tick.position - due < length
         may_be_due = not (self.numbering.ids_run_on or scan.was_cut_off or tick.reconnected)
         may_lead = kind in scan.plan.before and self._was_cut_short
-        if not (scan.plan.has_runs or is_due or (may_be_due and not may_lead)):
+        may_be_due &= not (tick.plan.is_blind and kind in scan.plan.before)  # All its own may have been skipped.
+        if not ((scan.plan.has_runs and not tick.plan.is_blind) or is_due or (may_be_due and not may_lead)):
             return None
         scan.slots = {each: scan.slots[each] for each in kinds[kinds.index(kind) :]}
         acquisition = Acquisition(kind, tick, length, self.numbering)
@@ -280,7 +281,8 @@ class Sequencer:
 
     def _doubt(self, acquisition: Acquisition, tick: Tick) -> str | None:
         """Without tomoscan, lost frames can hide the end of one scan and the beginning of the next."""
-        if tick.plan.has_runs or self._pause_s or self._leads(acquisition):
+        is_heard = tick.plan.has_runs and not tick.plan.is_blind
+        if is_heard or (self._pause_s and not tick.plan.is_blind) or self._leads(acquisition):
             return None
         if acquisition.kind != "projections" and not tick.reconnected:
             return None
@@ -291,7 +293,8 @@ class Sequencer:
             is_same = tick.gap < sum(tick.plan.before.values()) and not tick.restarted
         if not (tick.gap or tick.reconnected) or (is_same and self.numbering.ids_run_on):
             return None
-        return "another scan may have begun while frames were lost. Give --tomoscan or --pause-s"
+        advice = ", and tomoscan was out of reach" if tick.plan.is_blind else ". Give --tomoscan or --pause-s"
+        return f"another scan may have begun while frames were lost{advice}"
 
     def _run_past(self, acquisition: Acquisition, tick: Tick) -> None:
         """The camera goes on after the acquisition's last frame."""

@@ -23,6 +23,7 @@ _UNDATED = (
     "The bridge started during this scan, and tomoscan's variables have no time stamps. If they were edited for the "
     "next scan before that, the angles are wrong. Compare them with tomoscan's file."
 )
+_BLIND = "tomoscan started or ended a scan while it was out of reach, so their variables are not known."
 _NARROW_S = 0.5
 """tomoscan takes longer than this from its start to its first projection."""
 _LATENCY_S = 0.3
@@ -92,6 +93,8 @@ class _Run:
     """When the bridge first heard of tomoscan."""
     unseen_delay_s: float = 0
     """How much earlier than they seem its frames may have been taken, if they were the first to show the clock."""
+    blind_since_s: float = math.inf
+    """From then until its end, tomoscan was out of reach. A channel that returns shows only its last value."""
 
     def is_over_at(self, time_s: float) -> bool:
         return self.end is not None and time_s - self.unseen_delay_s > self.end.until_s + _LATENCY_S
@@ -136,6 +139,7 @@ class Timeline:
             is_first, self._has_signal = not self._has_signal, True
             if run:
                 run.end = span
+                self._number += run.blind_since_s < math.inf and before is None and value == "Done"  # An unseen one.
             if value != "Done":
                 self._open(span)
                 self._runs[-1].was_under_way, self._runs[-1].stamp_s = is_first, stamp_s if is_first else None
@@ -148,11 +152,13 @@ class Timeline:
     def lose_touch(self, span: Span) -> None:
         if self._latest.pop("StartScan", None) == "Done":
             self._open(span)
+        if self._runs and not (run := self._runs[-1]).end:
+            run.blind_since_s = min(run.blind_since_s, span.since_s)
 
     def resume(self, value: object) -> None:
         """`StartScan` is back, and has not been written since touch was lost. So a scan that ran then still does."""
         if value != "Done" and self._runs and not self._runs[-1].end:
-            self._latest["StartScan"] = value
+            self._latest["StartScan"], self._runs[-1].blind_since_s = value, math.inf
 
     def wait_s(self, stamp_s: float, came_s: float, age_s: float) -> float:
         """How long a projection should wait for later frames, which can show whether it came after a write-back."""
@@ -185,6 +191,8 @@ class Timeline:
         if run and run is not runs[0] and not run.start.is_narrow and taken.since_s < run.start.until_s:
             doubt = "the bridge was too far behind to tell which of two scans they belong to."
         plan = self._plan or self._settled_plan()
+        if run and taken.until_s > run.blind_since_s:
+            plan, doubt = replace(plan, is_blind=True), doubt or _BLIND
         if missing := self.unheard or (["StartScan"] if self._has_signal and not self.is_in_touch else []):
             doubt = f"there is no word from {', '.join(missing)}."
         if run and not run.edited:

@@ -36,7 +36,7 @@ def _end_threads() -> None:
 
 
 def blocking(
-    method: Callable[Concatenate[AsyncClient, P], Coroutine[Any, Any, T]],
+    method: Callable[Concatenate[Any, P], Coroutine[Any, Any, T]],
 ) -> Callable[Concatenate["Client", P], T]:
     """Makes a coroutine of an `AsyncClient` into a function of a `Client`."""
 
@@ -53,11 +53,13 @@ class Client:
     Its event loop has a thread of its own, so it also works where a loop is already running, as in Jupyter.
     """
 
+    _asynchronous = AsyncClient
+
     def __init__(
         self, endpoints: Sequence[str], token: str, patience_s: float = PATIENCE_S, authority: str | None = None
     ) -> None:
         async def connect() -> AsyncClient:
-            return AsyncClient(endpoints, token, patience_s, authority)
+            return self._asynchronous(endpoints, token, patience_s, authority)
 
         self._loop, self._process = uvloop.new_event_loop(), os.getpid()
         self._closing, self._is_closed = threading.RLock(), False
@@ -96,7 +98,6 @@ class Client:
             self._stop_loop()
 
     open = blocking(AsyncClient.open)
-    submit = blocking(AsyncClient.submit)
     dry_run = blocking(AsyncClient.dry_run)
     put_frame = blocking(AsyncClient.put_frame)
     put_bslz4_frame = blocking(AsyncClient.put_bslz4_frame)

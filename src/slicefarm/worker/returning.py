@@ -43,6 +43,7 @@ class Returner:
 
         async def put(store: str) -> None:
             await self._stores.put_preview(store, scan_id, packed.name, packed.blob)
+            self._usage.returned_bytes += len(packed.blob)  # Or a link that previews fill would look idle, or slow.
 
         return (await self._hedger.ask(self._candidates(scan_id, "tier"), put, len(packed.blob))).popitem()[0]
 

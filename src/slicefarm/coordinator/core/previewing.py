@@ -11,6 +11,8 @@ from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.messages.work import Preview
 from slicefarm.model.messages.workers import StandIns
 
+_SKETCHED_ANGLES = 128
+
 
 @dataclass
 class Previewing:
@@ -45,12 +47,21 @@ class Previewing:
             makers = [worker for worker, lease in leases if row in lease.rows and (lease.projections or helpers)]
             helper = helpers[hash((row,)) % len(helpers)] if helpers and not makers else None
             makers += [helper] if helper else []
-            if makers and not scan.previews.is_wanted(row, size) and not self._allowance.take(size):
+            if not scan.previews.is_wanted(row, size) and not self._pay_for(scan, size, bool(helper)):
                 continue
             if scan.previews.want(row, size, self._fleet.now_s, helper.report.boot if helper else None):
                 self._leasing.wake(makers)
             coming += [row] if makers else []
         return coming
+
+    def _pay_for(self, scan: Scan, size: int, is_fetched: bool) -> bool:
+        """Out of what is spare of the link, and of what the scans that queue for it can spare."""
+        settings, meters = scan.settings, self._fleet.meters
+        bands = is_fetched * min(scan.saved_projections, _SKETCHED_ANGLES)
+        crossing_s = 4 * size**2 / meters.returning.rate
+        crossing_s += bands * settings.band_rows(1) * settings.row_bytes / meters.fetching.rate
+        is_spare = self._allowance.has_any and self._leasing.readers.let_preview_pass(crossing_s)
+        return is_spare and self._allowance.take(size)
 
     def stand_ins_found(self, scan: Scan, stand_ins: StandIns | None) -> None:
         scan.previews.stand_ins = stand_ins

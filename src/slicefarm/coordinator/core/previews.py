@@ -12,7 +12,7 @@ _LEAST_SHARE, _BURST_S = 0.1, 0.5
 
 
 def spare_bytes_per_s(link_bytes_per_s: float, used_bytes_per_s: float) -> float:
-    """Previews get what is spare of the link, each way, and at least a tenth."""
+    """Previews get what is spare of the link, each way, and a tenth for as long as the scans on it can spare that."""
     return max(_LEAST_SHARE * link_bytes_per_s, link_bytes_per_s - used_bytes_per_s)
 
 
@@ -29,8 +29,12 @@ class Allowance:
     def __init__(self) -> None:
         self._owed_bytes, self._burst_bytes = 0.0, 0.0
 
+    @property
+    def has_any(self) -> bool:
+        return self._owed_bytes <= self._burst_bytes
+
     def take(self, size: int) -> bool:
-        if allowed := self._owed_bytes <= self._burst_bytes:
+        if allowed := self.has_any:
             self._owed_bytes += 4 * size**2
         return allowed
 

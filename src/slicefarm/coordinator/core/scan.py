@@ -45,7 +45,8 @@ class Scan(ScanRecords):
         """If its sums are in files, workers take so many times the rows that their memory would hold."""
         self.awaited: dict[int, float] = {}
         """Rows that readers wait for, and until when."""
-        self.readers_go_first = True
+        self.rows_to_pass: set[int] | None = None
+        """The awaited rows that may go before earlier scans' slices. None while it would pass no scan."""
         self.put_off: dict[int, tuple[str, ...]] = {}
         """Rows whose slices were returned to stores that this leader cannot count as two machines, and those stores."""
         self.publishers: dict[int, str] = {}
@@ -118,6 +119,9 @@ class Scan(ScanRecords):
         super().remember_new(frames)
         for position in self.pending.frames.keys() & frames.keys():
             self.pending.saved(position, frames[position])
+
+    def may_pass(self, row: int) -> bool:
+        return self.rows_to_pass is None or row in self.rows_to_pass
 
     def time_passed(self, now_s: float) -> None:
         self.awaited = {row: until_s for row, until_s in self.awaited.items() if now_s < until_s}

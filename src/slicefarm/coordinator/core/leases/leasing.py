@@ -43,7 +43,7 @@ class Leasing:
         self._catalog, self._fleet, self._task_rows = catalog, fleet, config.task_rows
         self._staffing = staffing
         self._changed, self._notes, self._counters, self._containing = changed, notes, counters, containing
-        self._slack, self._judge, self._readers = Slack(), Judge(fleet), Readers()
+        self._slack, self._judge, self.readers = Slack(), Judge(fleet), Readers()
 
     def time_passed(self, elapsed_s: float) -> None:
         self._expire()
@@ -177,7 +177,8 @@ class Leasing:
             reserved_bytes = reserved.running_bytes + reserved.stalled_bytes
             self._fleet.windows = grant_windows(queue, self._fleet, self._slack, reserved_bytes)
             grants = iter(schedule(queue, self._fleet, self._task_rows))
-            self._readers.take_turns(queue, self._fleet)
+            for scan in self.readers.take_turns(queue, self._fleet):
+                self.wake_holders(scan)
         for scan in queue:
             if (old := before.get(scan.id)) and self._fleet.windows_of(scan).opens_after(old):
                 self.wake_holders(scan)

@@ -98,7 +98,7 @@ def _news(worker: Worker, scan: Scan, tasks: list[Task], begun: set[Task], fleet
         frames=frames,
         cursor=(scan.feed_id, next_cursor),
         published=list(rows - scan.unpublished),
-        awaited=[row for row in scan.awaited if row in rows and scan.readers_go_first],
+        awaited=[row for row in scan.awaited if row in rows and scan.may_pass(row)],
         to_preview=to_preview,
         origin=scan.origin if cursor is None else None,
         placing=scan.placing if cursor is None else None,

@@ -35,10 +35,12 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [late-projections-cannot-be-picked](admission/late-projections-cannot-be-picked.md): Projections from 100,000 on could not be picked
 - [late-rows-of-the-cuts-wait-half-a-minute](admission/late-rows-of-the-cuts-wait-half-a-minute.md): Late rows of the cuts waited half a minute
 - [later-scan-takes-memory](admission/later-scan-takes-memory.md): A later scan kept an earlier one out of the workers' memory
+- [leader-accepts-more-than-it-can-handle](admission/leader-accepts-more-than-it-can-handle.md): The leader accepted more than it could handle
 - [lender-redoes-before-borrower](admission/lender-redoes-before-borrower.md): A scan that borrows memory waits while its lender makes its sums again
 - [margins-miscounted](admission/margins-miscounted.md): Margins were counted too seldom for a sweep, and too often for the link
 - [picking-all-projections-stops-sketches](admission/picking-all-projections-stops-sketches.md): A scan that picked all its projections had no sketches
 - [probe-divides-by-zero](admission/probe-divides-by-zero.md): A worker's probe could divide by zero
+- [readers-make-scans-late](admission/readers-make-scans-late.md): Readers of single slices, and previews, made queued scans late
 - [readers-starve-on-a-crowded-machine](admission/readers-starve-on-a-crowded-machine.md): Readers starved on a crowded machine, for scans that gained nothing
 - [refusals-wait-behind-readers](admission/refusals-wait-behind-readers.md): On crowded cores, a refusal waited behind its group's readers
 - [refused-join-retried-for-ever](admission/refused-join-retried-for-ever.md): A last layer that was refused was sent again for ever

@@ -29,6 +29,7 @@ from slicefarm.coordinator.prober import Prober
 from slicefarm.coordinator.pulse import Pulse
 from slicefarm.coordinator.roll_call import RollCaller
 from slicefarm.coordinator.term import IsolatedError, Term
+from slicefarm.coordinator.thread_timer import keep_timing_the_thread
 from slicefarm.coordinator.upkeep.callbacks import keep_asking_for_archive, keep_calling_back
 from slicefarm.coordinator.upkeep.caretaker import Caretaker
 from slicefarm.coordinator.upkeep.clearing import keep_clearing
@@ -48,6 +49,7 @@ from slicefarm.model.roles import GREETING, Role, require_call
 from slicefarm.model.versions import APPEALS
 from slicefarm.net.bodies import MAX_JSON_BYTES, Bodies
 from slicefarm.net.calls import handshake_of, node_session, pool_of
+from slicefarm.net.cores import Stopwatch
 from slicefarm.net.following import keep_one_for_each, keep_up_with
 from slicefarm.net.loops import run_together, wait_until_set
 from slicefarm.net.rpc import RPC_PATH, Audience, serve_rpc
@@ -220,6 +222,7 @@ class _Coordinator:
             await run_together(
                 term.keep_writing(),
                 term.keep_time(),
+                keep_timing_the_thread(term),
                 term.series.run(),
                 term.keep_looking_for_frames(),
                 term.keep_waking_stalled_scans(),
@@ -256,11 +259,12 @@ class _Coordinator:
             elif len(self._config.membership.coordinators) > 1 and not term.fence.probably_leads:
                 raise unavailable("This coordinator has probably lost the lead.")  # Waiting would cost a connection.
             try:
-                response = await handler(term, request)
+                response = await (making := Stopwatch()).timing(handler(term, request))
             except Problem as problem:
                 if problem.status != 503:
                     await term.settle()
                 raise
+            term.accepting_s += making.total_s if response.status == 201 else 0
             if (
                 RESTS_ON not in response
                 or request.match_info.get("volume") == "latest"
@@ -303,4 +307,4 @@ class _Coordinator:
         with term.promptness.answering(caller):
             if caller == "worker":
                 await term.take_turn()
-            return await hear(term, decode(message, kind))
+            return await term.for_scans.timing(hear(term, decode(message, kind)))

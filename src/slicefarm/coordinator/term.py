@@ -13,6 +13,7 @@ from weakref import WeakKeyDictionary
 from slicefarm.blobs.client import Stores
 from slicefarm.blobs.manifests import MANIFEST_MISSING, ManifestReader
 from slicefarm.coordinator.archive_timer import ArchiveTimer
+from slicefarm.coordinator.core.admitting.accepting import SHORT_QUEUE
 from slicefarm.coordinator.core.catalog_view import Entry
 from slicefarm.coordinator.core.farm import Farm
 from slicefarm.coordinator.core.fleet import STORE_LOST_S
@@ -42,6 +43,7 @@ from slicefarm.model.records import STALLED_PREFIX, ScanKeys
 from slicefarm.model.segments import is_inner
 from slicefarm.model.versions import APPEALS
 from slicefarm.net.complaints import Complaints
+from slicefarm.net.cores import Stopwatch
 from slicefarm.net.loops import wait_until_set
 
 log = logging.getLogger(__name__)
@@ -49,7 +51,7 @@ log = logging.getLogger(__name__)
 _TICK_HOLDS = 0.4
 """A tick's work grows with the workers, and so does the hold."""
 _LONGEST_DELAY_S = 0.2
-_ROUND_FACTOR, _LONGEST_ROUND_S = 4, 2.0
+_ROUND_FACTOR, _LONG_QUEUE_FACTOR, _LONGEST_ROUND_S = 4, 20, 2.0
 _BEAT_S = 0.2
 _LEAST_WRITE_GAP_S = 0.003
 _GAP_S_A_POLL, _LONGEST_POLL_GAP_S = 0.01, 0.025
@@ -76,9 +78,11 @@ class IsolatedError(DeposedError):
         self.successor = successor
 
 
-def _round_s(hold_s: float, took_s: float) -> float:
+def _round_s(hold_s: float, took_s: float, scans: int) -> float:
     """From one round of scheduling to the next. A crowd reports only once a hold, and must get most of the time."""
-    return 0 if hold_s <= HEARTBEAT_S else max(hold_s - HEARTBEAT_S, min(_ROUND_FACTOR * took_s, _LONGEST_ROUND_S))
+    if hold_s <= HEARTBEAT_S:
+        return min(_LONG_QUEUE_FACTOR * took_s, 2 * HEARTBEAT_S) if scans > SHORT_QUEUE else 0
+    return max(hold_s - HEARTBEAT_S, min(_ROUND_FACTOR * took_s, _LONGEST_ROUND_S))
 
 
 class Term:
@@ -92,6 +96,10 @@ class Term:
         self.series, self._over = SeriesShell(self), False
         farm.took_over(time.time())
         self._clock_read_at = time.monotonic()
+        self.for_scans = Stopwatch()
+        """Of its ticks and its nodes' calls."""
+        self.accepting_s = 0.0
+        """The CPU time of the requests that have created something."""
         self.promptness = Promptness(time.monotonic, lambda: farm.fleet.idle_hold_s)
         self._write_due = asyncio.Event()
         self._change_due = asyncio.Event()
@@ -363,10 +371,12 @@ class Term:
             elapsed_s, last = time.monotonic() - last, time.monotonic()
             self.read_clock()
             if self.fence.probably_leads:
+                began_s = time.thread_time()
                 self.farm.time_passed(min(elapsed_s, tick_s + _LONGEST_DELAY_S), is_round := last >= round_at)
                 if is_round:
-                    round_at = last + _round_s(fleet.hold_s, time.monotonic() - last)
+                    round_at = last + _round_s(fleet.hold_s, time.monotonic() - last, len(self.farm.catalog.open))
                 self.act()
+                self.for_scans.total_s += time.thread_time() - began_s
             if elapsed_s > tick_s + _LONGEST_DELAY_S or not self.fence.probably_leads:
                 self.promptness.stalled()
             if (appeal := self.fence.take_appeal()) and reaches_more(appeal, self.promptness, fleet):

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import io
 import itertools
 import logging
 import math
@@ -23,6 +22,7 @@ from slicefarm.model.messages.stores import PendingFrames, SavedFrames, StoreOrd
 from slicefarm.model.nodes import StoreNode
 from slicefarm.model.records import Record, digest_of
 from slicefarm.net.complaints import Complaints
+from slicefarm.net.cores import thread_runnable_s
 from slicefarm.net.cpus import machine_boot, own_cpus
 from slicefarm.net.leader import LeaderClient
 from slicefarm.net.loops import wait_until_set
@@ -190,13 +190,3 @@ async def keep_timing_link(node: StoreNode, stores: Stores, outbox: Outbox) -> N
             with contextlib.suppress(Problem):
                 await asyncio.gather(stores.put_noise(peer, _TIMED_BYTES), stores.get_noise(peer, _TIMED_BYTES))
                 outbox.link_rates.append(_TIMED_BYTES / max(1e-6, time.monotonic() - began))
-
-
-def thread_runnable_s() -> float:
-    """Zero if it cannot be read, as when the store is out of file descriptors."""
-    try:
-        with io.FileIO("/proc/thread-self/schedstat") as file:
-            running_ns, waiting_ns, _ = file.read(256).split()
-    except OSError:
-        return 0
-    return (int(running_ns) + int(waiting_ns)) / 1e9

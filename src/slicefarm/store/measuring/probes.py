@@ -3,10 +3,8 @@
 import asyncio
 import contextlib
 import functools
-import hashlib
 import os
 import tempfile
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import IO
@@ -16,6 +14,7 @@ from aiohttp import web
 from slicefarm.blobs.probing import MOST_PIECE_BYTES, noise, timed
 from slicefarm.model.errors import unavailable
 from slicefarm.model.messages.probes import Probe
+from slicefarm.net.cores import share_of_a_core
 from slicefarm.net.front import Request, route
 from slicefarm.net.server import message_response, read_message
 from slicefarm.store.keeping.disk import Disk
@@ -64,15 +63,7 @@ class ProbeService:
 
 
 async def _probe_cores(request: web.Request) -> web.Response:
-    return message_response(await asyncio.to_thread(_share_of_a_core, (await read_message(request, Probe)).seconds))
-
-
-def _share_of_a_core(seconds: float) -> float:
-    """Hashing lets go of the interpreter's lock, so the store goes on serving."""
-    piece, began_s, used_s = bytes(1 << 20), time.monotonic(), time.process_time()
-    while time.monotonic() - began_s < seconds:
-        hashlib.sha256(piece)
-    return min(1.0, (time.process_time() - used_s) / (time.monotonic() - began_s))
+    return message_response(await asyncio.to_thread(share_of_a_core, (await read_message(request, Probe)).seconds))
 
 
 async def _give_noise(request: web.Request) -> web.Response:

@@ -31,8 +31,9 @@ from slicefarm.model.scan import ScanSettings, group_of
 from slicefarm.model.segments import volumes_a_segment
 from slicefarm.model.versions import CORRECTIONS
 
-_SHORT_QUEUE = 32
-"""A longer one takes long to schedule, so new re-runs wait for the next tick."""
+SHORT_QUEUE = 32
+"""A longer one takes long to schedule, so new scans wait for the next round, and rounds are fewer."""
+_PLACED_AT_ONCE = 8
 _EVERY_S, _S_A_SCAN, _S_A_WORKER = 0.3, 0.02, 0.001
 """Scans get new places less often the more the forecasts cost."""
 
@@ -120,7 +121,7 @@ class Accepting:
         """They were among `catalog.unsettled_reruns` before the writes that have now landed were taken."""
         if scan_ids:
             self._catalog.unsettled_reruns -= scan_ids
-            if len(self._catalog.open) <= _SHORT_QUEUE:
+            if len(self._catalog.open) <= SHORT_QUEUE:
                 self.grant()
 
     def grant(self) -> None:
@@ -137,7 +138,7 @@ class Accepting:
         self._requeue_at_s = fleet.now_s + _EVERY_S + _S_A_SCAN * len(active) + _S_A_WORKER * len(fleet.workers)
         self._admission.forget_outlooks()
         queue = self._staffing.moving_scans()
-        for scan in [scan for scan in queue if scan.is_off_course or scan.has_resumed]:
+        for scan in [scan for scan in queue if scan.is_off_course or scan.has_resumed][:_PLACED_AT_ONCE]:
             has_a_choice = len(queue) > 1 and self._admission.workers_for(scan)
             place = self._admission.place_of(scan, queue) if has_a_choice else None
             scan.is_off_course = scan.has_resumed = False
@@ -204,5 +205,5 @@ class Accepting:
         text = f"Accepting scan {scan.name!r}, with the id {scan.id}."
         self._notes.add("scan_accepted", text, scan=scan.name, token=token)
         # A re-run gets no rows until it is settled. In a crowd, one more round would hold up the leader for too long.
-        if not scan.origin and self._fleet.hold_s <= 2 * HEARTBEAT_S:
+        if not scan.origin and self._fleet.hold_s <= 2 * HEARTBEAT_S and len(self._catalog.open) <= SHORT_QUEUE:
             self.grant()

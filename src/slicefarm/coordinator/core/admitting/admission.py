@@ -6,14 +6,18 @@ Once several groups use the cluster, a scan must also leave room for the others:
 import functools
 import math
 from collections.abc import Mapping, Set
+from weakref import WeakKeyDictionary
 
 from slicefarm.blobs.format import HUGE_BYTES
 from slicefarm.coordinator.core.admitting.advice import Advice, advice_for, remedies
+from slicefarm.coordinator.core.admitting.forecast import Demand
+from slicefarm.coordinator.core.admitting.light import Light
 from slicefarm.coordinator.core.admitting.outlook import LUCKS, Holdings, Luck, Outlook, Shortage
-from slicefarm.coordinator.core.admitting.queueing import Place, Queueing
+from slicefarm.coordinator.core.admitting.queueing import Place, Queueing, among_all
 from slicefarm.coordinator.core.admitting.reservations import Reserved
-from slicefarm.coordinator.core.costs import task_bytes
+from slicefarm.coordinator.core.costs import AT_RISK, DELAY_S, USABLE, task_bytes
 from slicefarm.coordinator.core.fleet import Fleet
+from slicefarm.coordinator.core.measuring.leader import FULL
 from slicefarm.coordinator.core.measuring.probes import Probes
 from slicefarm.coordinator.core.measuring.records import MOST_PER_S
 from slicefarm.coordinator.core.notes import Notes
@@ -38,6 +42,8 @@ _HOLDING_UP = "would keep frames waiting too long for lack of"
 _KEPT_S_A_SCAN, _KEPT_S_A_WORKER = 0.02, 0.001
 """Outlooks are reused for longer the more they cost, so that forecasting takes a small share of the leader's time."""
 _PROBE_WAIT_S = 5
+_LEEWAY = 0.1
+"""Of a deadline. A long job that has lost some seconds is not behind, and keeps no live scan waiting."""
 _FILLS_A_WORKER = 0.5
 _LARGE_BLOBS_AT_ONCE = 16
 
@@ -51,6 +57,9 @@ class Admission:
         """By group. It has lately given up a scan that held a place and sent nothing."""
         self._outlooks: dict[tuple[str, Luck | None], Outlook] = {}
         self._outlooks_at_s, self._holdings = -math.inf, Holdings(fleet)
+        self._light = Light(fleet, self._worst_demand)
+        self._forecast_s = WeakKeyDictionary[Queued, float]()
+        """The longest tail that was forecast for each scan that this leader has accepted."""
 
     def admit(
         self,
@@ -67,8 +76,12 @@ class Admission:
         """
         refused = {} if dry_run else self.waiting
         refused.pop(scan.name, None)
+        check_geometry(detector_of(scan.volume_settings, scan.origin))
+        busy = self._fleet.meters.leader.busy(len(earlier))
         try:
-            check_geometry(detector_of(scan.volume_settings, scan.origin))
+            if busy > FULL:  # It has no time for forecasts either, so it gives no advice.
+                detail = "The leading coordinator is too busy with the scans already accepted."
+                raise _refusal("ledger", detail, (busy, FULL, "cores"))
             if stalled >= MAX_STALLED_SCANS and not scan.origin:
                 detail = (
                     f"Group {scan.group!r} has {stalled} stalled scans. Cancel or delete those that were abandoned."
@@ -76,7 +89,7 @@ class Admission:
                 raise _refusal("scans", detail, (stalled + 1, MAX_STALLED_SCANS, "scans"), idle=False)
             return self._check(scan, earlier, reserved, stored_bytes)
         except Problem as problem:
-            if problem.status == 429 and (advice := self._advice(scan, earlier, reserved)):
+            if problem.status == 429 and busy <= FULL and (advice := self._advice(scan, earlier, reserved)):
                 problem = Problem(429, problem.code, f"{problem.detail} {advice.text}", problem.extra | advice.fields)
             if problem.extra.get("waiting_may_help") and problem.extra["resource"] != "share":
                 refused[scan.name] = self._fleet.now_s + _WAITING_S
@@ -91,7 +104,8 @@ class Admission:
 
     def expected_tail_s(self, scan: Queued, place: Place) -> float | None:
         with self._notes.surviving("forecasting"):
-            return round(self._outlook(scan, place.ahead, "lost_now").tail_s([*place.ahead, scan]), 1)
+            ahead, _ = self._light.felt_by(scan, place.ahead)
+            return round(self._outlook(scan, place.ahead, "lost_now").tail_s([*ahead, scan]), 1)
         return None
 
     def time_left_s(self, scan: Queued, queue: list[Queued]) -> float | None:
@@ -99,8 +113,10 @@ class Admission:
         finish_s = math.inf
         with self._notes.surviving("forecasting"):
             if scan in queue and self.workers_for(scan):
+                scans, unseen_s = self._light.felt_by(scan, queue)
                 outlook = self._outlook(scan, queue, "lost_now")
-                finish_s = self._outlooks_at_s + outlook.forecasts(queue[: queue.index(scan) + 1])[-1].finish_s
+                finish_s = outlook.forecasts(scans[: scans.index(scan) + 1])[-1].finish_s
+                finish_s += self._outlooks_at_s + unseen_s
         return round(max(0, finish_s - self._fleet.now_s), 1) if finish_s < math.inf else None
 
     def place_went_unused(self, group: str) -> None:
@@ -113,8 +129,10 @@ class Admission:
 
     def place_of(self, scan: Queued, queue: list[Queued]) -> Place:
         """For one that some worker can run."""
-        outlook = functools.partial(self._outlook, scan, queue)
-        return Queueing(scan, queue, outlook, self._fleet, self._tails.waited_s).place()
+        outlook, (felt, unseen_s) = functools.partial(self._outlook, scan, queue), self._light.felt_by(scan, queue)
+        is_behind = functools.partial(self._is_behind, outlook(None))
+        place = Queueing(scan, felt, outlook, self._fleet, self._tails.waited_s, is_behind, unseen_s).place()
+        return place if felt is queue else among_all(scan, place, queue)
 
     def workers_for(self, scan: Queued) -> list[WorkerReport]:
         return [w.report for w in self._fleet.workers_counted_on() if w.report.runs(scan.header.engine)]
@@ -128,6 +146,33 @@ class Admission:
             self._outlooks[key] = Outlook(fleet, self._config, self.workers_for(scan), queue, self._holdings, luck)
         return self._outlooks[key]
 
+    def _worst_demand(self, scan: Queued) -> Demand | None:
+        if not (workers := self.workers_for(scan)):
+            return None
+        return Outlook(self._fleet, self._config, workers, [], self._holdings, "bad_data").demand(scan)
+
+    def _is_behind(self, likely: Outlook, scans: list[Queued], least_s: float = 0) -> bool:
+        """Whether the last one's tail will be longer than its forecast, by more than later scans may have cost it.
+
+        Stated capacities stand, whatever happens. An earlier leader may have forecast all that a deadline allows.
+        """
+        if self._config.capacities or not (scan := scans[-1]).has_deadline:
+            return False
+        forecast_s = self._forecast_s.get(scan, USABLE * scan.declared.deadline_s)
+        forecast_s += max(DELAY_S, _LEEWAY * scan.declared.deadline_s)
+        return self._tails.waited_s(scan) + likely.tail_s(scans) > max(least_s, forecast_s)
+
+    def _check_those_behind(self, scan: Queued, queue: list[Queued], likely: Outlook) -> None:
+        """The stores' CPU and the leader serve all scans alike, so no place in the queue keeps an earlier one safe."""
+        meters = self._fleet.meters
+        if not ((at_stores := meters.stores_are_busy and scan.unsaved) or meters.leader.busy(len(queue)) > FULL / 2):
+            return
+        for at, other in enumerate(queue):
+            if self._is_behind(likely, scans := queue[: at + 1], at_risk_s := AT_RISK * other.declared.deadline_s):
+                detail = "An accepted scan is behind its forecast, and this one would hold it up further."
+                tail_s = self._tails.waited_s(other) + likely.tail_s(scans)
+                raise _refusal("stores" if at_stores else "ledger", detail, (tail_s, at_risk_s, "s"))
+
     def _all_outlooks(self, scan: Queued, queue: list[Queued]) -> list[Outlook]:
         return [self._outlook(scan, queue, luck) for luck in LUCKS]
 
@@ -140,11 +185,15 @@ class Admission:
         with self._notes.surviving("forecasting"):
             outlooks = self._all_outlooks(scan, queue)
             place = self.place_of(scan, queue)
+            felt, unseen_s = self._light.felt_by(scan, queue)
+            scans = [*filter(set(felt).__contains__, place.ahead), scan]
             if place.is_late:
-                raise self._too_late([*place.ahead, scan], outlooks)
-            self._check_archive([*place.ahead, scan], outlooks[0])
+                raise self._too_late(scans, outlooks, unseen_s)
+            self._check_those_behind(scan, felt, self._outlook(scan, queue, None))
+            self._check_archive(scans, outlooks[0])
+            self._forecast_s[scan] = max(outlook.tail_s(scans) for outlook in outlooks) + unseen_s
             if self._config.group_share < 1:
-                self._check_shares(scan, queue, place, outlooks[0], stored_bytes, spare_bytes)
+                self._check_shares(scan, queue, scans[:-1], outlooks[0], stored_bytes, spare_bytes)
             if scan.unsaved and outlooks[0].demand(scan).sums * len(workers) > _FILLS_A_WORKER:
                 self.forget_outlooks()  # The next scan must see whose memory this one takes.
             return place
@@ -163,21 +212,22 @@ class Admission:
                 self._check_room(other, reserved)
             except Problem:
                 return False
-            return all(outlook.late_s([*queue, other]) <= 0 for outlook in self._all_outlooks(scan, queue))
+            felt, unseen_s = self._light.felt_by(other, queue)
+            return all(outlook.late_s([*felt, other], unseen_s) <= 0 for outlook in self._all_outlooks(scan, queue))
 
         with self._notes.surviving("forecasting"):
             return advice_for(scan.declared, bool(scan.origin), fits) if self.workers_for(scan) else None
         return None
 
-    def _too_late(self, scans: list[Queued], outlooks: list[Outlook]) -> Problem:
+    def _too_late(self, scans: list[Queued], outlooks: list[Outlook], unseen_s: float) -> Problem:
         scan = scans[-1]
         missing = f"would miss its {scan.declared.deadline_s:g} s deadline for lack of"
         if not (outlook := next((outlook for outlook in outlooks if outlook.late_s([scan]) > 0), None)):
-            outlook = next(outlook for outlook in outlooks if outlook.late_s(scans) > 0)
+            outlook = next(outlook for outlook in outlooks if outlook.late_s(scans, unseen_s) > 0)
             resource, short = outlook.scarcest(scans)
             missing = _HOLDING_UP if outlook.holds_up_frames(scans) else missing
             detail = f"Behind the scans already accepted, this one {missing} {_IN_WORDS.get(resource, resource)}."
-            return _refusal(resource, detail, short, wait_s=min(outlook.late_s(scans), 30))
+            return _refusal(resource, detail, short, wait_s=min(outlook.late_s(scans, unseen_s), 30))
         resource, short = outlook.scarcest([scan])
         detail = f"Even alone, this scan {missing} {_IN_WORDS.get(resource, resource)}."
         if resource == "compute" and scan.unsaved and not scan.header.is_series:
@@ -187,6 +237,9 @@ class Admission:
             detail += f" {remedies(scan, 'add machines', slower=True)}"
         if resource == "ledger" and self._fleet.meters.records.gauge.rate < MOST_PER_S:
             detail += " The ledger has lately been slow, and is trusted with more as time passes."
+            return _refusal(resource, detail, short, wait_s=30, measuring=True)
+        if resource == "ledger" and (share := self._fleet.meters.leader.core_share) < FULL:
+            detail += f" The leading coordinator gets only {share:.0%} of a core, since other programs use the rest."
             return _refusal(resource, detail, short, wait_s=30, measuring=True)
         if all(each.may_fit_once_probed(scan) for each in outlooks) and self._probes.doubt(resource):
             detail += " That resource will be measured again as soon as the cluster is idle."
@@ -245,7 +298,7 @@ class Admission:
         self,
         scan: Queued,
         queue: list[Queued],
-        place: Place,
+        ahead: list[Queued],
         outlook: Outlook,
         stored_bytes: Mapping[str, float],
         spare_bytes: float,
@@ -270,7 +323,7 @@ class Admission:
         if running + 1 > (most := self._places_a_group):
             detail = f"Group {group!r} has {running} scans running, which is its share."
             raise _refusal("share", detail, (running + 1, most, "scans"))
-        own = [other for other in place.ahead if other.group == group]
+        own = [other for other in ahead if other.group == group]
         is_held = own or (waiting and self._unused_until_s.get(group, 0) > now_s)
         if is_held and (tail_s := outlook.tail_s([*own, scan], share if waiting else 1)) > USUAL_DEADLINE_S:
             detail = f"Group {group!r} has its share of the cluster in use, and other groups need the rest."

@@ -33,7 +33,13 @@ from slicefarm.coordinator.core.costs import (
 )
 from slicefarm.coordinator.core.fleet import Fleet, Worker
 from slicefarm.coordinator.core.measuring.archive import reading_bytes
-from slicefarm.coordinator.core.measuring.records import FRAMES_A_SLICE, FRAMES_A_VOLUME
+from slicefarm.coordinator.core.measuring.leader import FULL
+from slicefarm.coordinator.core.measuring.records import (
+    FRAMES_A_SLICE,
+    FRAMES_A_TASK,
+    FRAMES_A_VOLUME,
+    FRAMES_A_WORKER_S,
+)
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.series import Series
@@ -65,6 +71,7 @@ _SURELY_SAVED_S, _SURELY_RECORDED_S = 6.0, 30.0
 frames may wait for them only `DELAY_S`, unless all the work takes under these times, and so must be accepted."""
 _SERIES_MARGIN, _LEAST_LEFT = 1.5, 0.1
 """A series that costs a little more than was thought falls ever further behind. Costs were seen to be this far off."""
+_SERIES_MARGINS: dict[Supply, float] = {"stores": _SERIES_MARGIN, "ledger": 1 / FULL}
 
 
 class _Sharing(NamedTuple):
@@ -233,7 +240,8 @@ class Outlook:
 
     def _of_series(self, series: Series) -> Demand:
         one, settings = self._demand(series), series.volume_settings
-        timetable = Timetable.of(series, one.acquiring_s)
+        timetable, opening_s = Timetable.of(series, one.acquiring_s), FRAMES_A_VOLUME / self._meters.records_per_s
+        one = replace(one, returning={**one.returning, "ledger": one.returning["ledger"] + opening_s})
         unsaved = 0 if series.has_stopped else len(series.unsaved) / settings.frames
         one = self._doubted(one, unsaved) if self.bad_data else one
         finishing = 1 if timetable.due > 1 else min(1, (one.computing_s + LOOKAHEAD_S) / timetable.stride_s)
@@ -247,7 +255,6 @@ class Outlook:
             computed=min(1, computed / max(1, timetable.count)),
             returned=min(1, returned / max(1, timetable.count)),
             saving={supply: cost_s * unsaved for supply, cost_s in one.saving.items()},
-            returning={**one.returning, **self._recording(FRAMES_A_SLICE * settings.slices + FRAMES_A_VOLUME)},
             timetable=None if is_like_a_scan else timetable,
             open_volumes=timetable.growing + finishing,
         )
@@ -255,7 +262,7 @@ class Outlook:
     def _doubted(self, volume: Demand, unsaved: float) -> Demand:
         """Its CPU time with a margin. Where nodes share cores, it has what saving its `unsaved` share leaves."""
         saving, fetching, returning = (
-            {**costs, "stores": _SERIES_MARGIN * costs["stores"]}
+            {supply: _SERIES_MARGINS.get(supply, 1) * cost_s for supply, cost_s in costs.items()}
             for costs in (volume.saving, volume.fetching, volume.returning)
         )
         computing_s, sharing = _SERIES_MARGIN * volume.computing_s, self._sharing
@@ -299,12 +306,16 @@ class Outlook:
             computing_s *= max(unevenness, crowding, workers / tasks, workers * self._holdings.of(scan).busiest)
             unevenness = crowding = 1
         back: Supply = "fetching" if meters.link_is_shared else "returning"
+        held_s = 0 if isinstance(scan, Series) else (min(tasks, workers) - 1) * settings.frames / settings.fps
         return Demand(
             acquiring_s=len(scan.unsaved) / settings.fps if as_declared else scan.arrival.left_s * bool(scan.unsaved),
             saved=1 - len(scan.unsaved) / settings.frames,
             computed=min(1, returned + adding * added),
             returned=returned,
-            saving=self._writing(frames_bytes, settings.frames, raw_bytes) | self._recording(settings.frames),
+            saving={
+                **self._writing(frames_bytes, settings.frames, raw_bytes),
+                **self._recording(settings.frames + FRAMES_A_WORKER_S * held_s),
+            },
             fetching={
                 "stores": self._serving_s(0, tasks * settings.frames, fetched_bytes),
                 "fetching": fetched_bytes / meters.fetching.rate,
@@ -314,7 +325,7 @@ class Outlook:
             returning={
                 back: slices_bytes / meters.returning.rate,
                 **self._writing(slices_bytes),
-                **self._recording(FRAMES_A_SLICE * settings.slices),
+                **self._recording(FRAMES_A_SLICE * settings.slices + FRAMES_A_TASK * (tasks - 1)),
             },
             unevenness=unevenness,
             crowding=crowding,
@@ -370,7 +381,7 @@ class Outlook:
         }
 
     def _recording(self, records: float) -> dict[Supply, float]:
-        return {"ledger": records / self._meters.records.gauge.rate}
+        return {"ledger": records / self._meters.records_per_s}
 
     def _serving_s(self, frames: int, bands: int, moved_bytes: float) -> float:
         return self._meters.cpu_s(frames, bands, moved_bytes) / self._store_cores

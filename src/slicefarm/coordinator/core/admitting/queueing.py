@@ -2,7 +2,8 @@
 
 Each scan has a time by which it will end, and the earliest goes first. A new scan goes ahead of those that end later,
 but only as far as their promises allow: none may become late, or lose more than `DELAY_S` to all later scans together.
-If it would be late at that place, it is refused. The time of a scan without a deadline is a day away.
+One that is behind its forecast may lose nothing more.
+If the new scan would be late at its place, it is refused. The time of a scan without a deadline is a day away.
 
 A scan that does not do as it was forecast gets its place again by the same rule. No other scan ever moves.
 """
@@ -10,7 +11,7 @@ A scan that does not do as it was forecast gets its place again by the same rule
 import functools
 import math
 from collections.abc import Callable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from slicefarm.coordinator.core.admitting.outlook import LUCKS, Luck, Outlook
 from slicefarm.coordinator.core.catalog import Catalog
@@ -25,6 +26,7 @@ from slicefarm.model.scan import MAX_DEADLINE_S
 _SURE_SHARE = 0.75
 """Delays are forecast on this share of the cluster, since it may be slower than it was measured."""
 _UNFELT_S, _FAR_SLOWER = 0.1, 4
+_ABOUT_S = 1.0
 _CRUMB = 0.01
 """Of the memory. So little may be left between the rows of a scan that wants it all."""
 _STEP_S = 0.25
@@ -51,7 +53,11 @@ class Queueing:
         outlook: Callable[[Luck | None], Outlook],
         fleet: Fleet,
         waited_s: Callable[[Queued], float],
+        is_behind: Callable[[list[Queued]], bool],
+        unseen_s: float,
     ) -> None:
+        """`is_behind` is about the last of some scans. `unseen_s` is the work of those that the queue leaves out."""
+        self._is_behind, self._unseen_s = is_behind, unseen_s
         self._scan, self._outlook, self._likely, self._fleet = scan, outlook, outlook(None), fleet
         self._queue, self._others = queue, [other for other in queue if other is not scan]
         self._is_new = len(self._others) == len(queue)
@@ -72,6 +78,8 @@ class Queueing:
             if (is_owed := not self._may_take_from(at, is_needed)) and self._starves(at):
                 break
             loss_s, gain_s = self._loss_and_gain_s(at)
+            if is_owed and at < self._was_at and loss_s > _UNFELT_S and self._is_behind(others[: at + 1]):
+                break
             if is_owed:
                 lost_s = others[at].delayed_s  # One that it had passed before has been charged for that.
                 delays_s[others[at]] = lost_s + loss_s if at < self._was_at else max(lost_s, loss_s)
@@ -148,7 +156,8 @@ class Queueing:
 
     def _late_s(self, scans: list[Queued]) -> Iterator[float]:
         """The last one's, with each kind of luck. Under overload the first is enough for a refusal."""
-        return (self._outlook(luck).late_s(scans, self._waited_s(scans[-1])) for luck in LUCKS)
+        waited_s = self._waited_s(scans[-1]) + self._unseen_s
+        return (self._outlook(luck).late_s(scans, waited_s) for luck in LUCKS)
 
     def _makes_late(self, at: int) -> bool:
         *ahead, other = self._others[: at + 1]
@@ -196,6 +205,16 @@ class Queueing:
         share_bytes = task_bytes(self._scan, math.ceil(self._scan.volume_settings.slices / max(1, len(workers))))
         loads = (Load(worker, scans) for worker in workers)
         return [(load, share_bytes - load.free_bytes) for load in loads if load.free_bytes < share_bytes]
+
+
+def among_all(scan: Queued, place: Place, queue: list[Queued]) -> Place:
+    """For a place that was found without the light scans. Of those beside it, it passes only those that end later."""
+    others = [other for other in queue if other is not scan]
+    start = others.index(place.ahead[-1]) + 1 if place.ahead else 0
+    stop = others.index(place.behind[0]) if place.behind else len(others)
+    earlier = (at + 1 for at in range(start, stop) if others[at].arrival.left_s <= scan.arrival.left_s + _ABOUT_S)
+    at = max(earlier, default=start)
+    return replace(place, ahead=others[:at], behind=others[at:])
 
 
 def make_way(place: Place, unix_s: float, catalog: Catalog) -> int:

@@ -6,9 +6,10 @@ from collections.abc import Sequence
 from slicefarm.coordinator.core.measuring.archive import ArchiveSpeed
 from slicefarm.coordinator.core.measuring.flows import Flows
 from slicefarm.coordinator.core.measuring.gauge import Gauge, Stated, recovered
+from slicefarm.coordinator.core.measuring.leader import LeaderLoad
 from slicefarm.coordinator.core.measuring.packing import Packing
 from slicefarm.coordinator.core.measuring.readers import ReadersPace
-from slicefarm.coordinator.core.measuring.records import RecordRate
+from slicefarm.coordinator.core.measuring.records import MOST_PER_S, RecordRate
 from slicefarm.coordinator.core.measuring.starvation import HARDLY_ANY_CORES, Starvation
 from slicefarm.model.config import ClusterConfig
 from slicefarm.model.messages.probes import Rates
@@ -59,6 +60,7 @@ class Meters:
         self.disk = gauge(disk)
         """Bytes a second on the average store of the tier, while all of them write."""
         self.archive, self.records = ArchiveSpeed(), RecordRate(gauge)
+        self.leader = LeaderLoad()
         self.store_cores = gauge(1, settling_s=_STORES_WINDOW_S)
         """The share of their cores that the stores get to use."""
         self.store_speed = gauge(1)
@@ -84,6 +86,11 @@ class Meters:
     @property
     def serving_speed(self) -> float:
         return self.store_speed.rate * self._left_by_readers
+
+    @property
+    def records_per_s(self) -> float:
+        """What both the ledger and the leader can take."""
+        return min(self.records.gauge.rate, MOST_PER_S * self.leader.core_share)
 
     def cpu_s(self, frames: float, bands: float, moved_bytes: float) -> float:
         """What these stores take for that."""

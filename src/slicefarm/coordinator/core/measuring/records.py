@@ -5,8 +5,10 @@ from slicefarm.coordinator.core.measuring.gauge import Gauge, recovered
 
 MOST_PER_S = 60_000.0
 """Of frames. That fills the leader's one core. See journal/ranges.md."""
-FRAMES_A_SLICE, FRAMES_A_VOLUME = 3, 60
+FRAMES_A_SLICE, FRAMES_A_VOLUME = 3, 80
 """A slice's record, or a volume of a series, costs the leader as much as so many frames'."""
+FRAMES_A_TASK, FRAMES_A_WORKER_S = 20, 13
+"""So does each further task of a scan, and each second for which a further worker holds one."""
 _LEAST_PER_S = 2000.0
 """If writes are slow with fewer, records are not the cause."""
 _SLOW_WRITE_S, _WINDOW_S = 0.25, 2.0

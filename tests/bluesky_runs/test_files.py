@@ -71,8 +71,8 @@ class Flyer:
         yield "stream_datum", self._resource.compose_stream_datum({"start": first, "stop": self.told})
 
 
-def fly(engine, client, *flyers):
-    @bpp.run_decorator(md={"slicefarm": {"angles_deg": ANGLES.tolist()}})
+def fly(engine, client, *flyers, planned=ANGLES):
+    @bpp.run_decorator(md={"slicefarm": {"angles_deg": planned.tolist()}})
     def plan():
         yield from bps.declare_stream(*flyers, name="primary", collect=True)
         while flyers[0].told < len(ANGLES):
@@ -122,6 +122,22 @@ def test_lost_frames_leave_their_slots_empty_although_spare_triggers_fill_the_co
             streamer.wait()
     require_saved(client, scan := client.scans("bluesky", uid[:8]).scans[0].name, kept[:-2])
     client.cancel(scan)
+
+
+def test_a_fly_scan_with_more_frames_than_were_planned_does_not_complete(engine, client, tmp_path):
+    with writing(path := tmp_path / "camera.h5", {DATA: FRAMES}) as grow:
+        streamer, uid = fly(engine, client, Flyer("camera", path, DATA, [1, 4, 32], grow), planned=ANGLES[:90])
+        with pytest.raises(Problem, match="more projections than were planned"):
+            streamer.wait()
+    scan = client.scans("bluesky", uid[:8]).scans[0].name
+    assert (client.status(scan).state, client.status(scan).final_slices) == ("cancelled", 0)
+
+
+def test_counts_that_have_wrapped_in_a_signed_type_are_saved_as_they_were_taken(engine, client, tmp_path):
+    with writing(path := tmp_path / "camera.h5", {DATA: (FRAMES + 23_300).view("i2")}) as grow:
+        scan = fly(engine, client, Flyer("camera", path, DATA, [1, 4, 32], grow))[0].wait().name
+    saved = client.frame(scan, "projections", 7, client.recipe(scan).settings)
+    np.testing.assert_array_equal(saved, FRAMES[7] + 23_300)
 
 
 @pytest.mark.parametrize("later_name", ["camera.h5", "other.h5"])

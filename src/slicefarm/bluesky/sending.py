@@ -30,6 +30,10 @@ log = logging.getLogger(__name__)
 _SENDERS = 16
 FILE_PATIENCE_S, _POLL_S = 30.0, 0.05
 """After a run's end. A shared file system may show a frame late, and a writer may close its file only then."""
+_SURPLUS = (
+    "It has more projections than were planned, as after a flight that was begun again. So their angles are in doubt, "
+    "and the scan is cancelled. Submit the right ones from the file, with --pick-projections."
+)
 _IN_DOUBT = "A later run may be writing the same files, which shows once it has stopped."
 
 
@@ -55,6 +59,9 @@ class Sending:
         self._history, self._runs_before = history, sys.maxsize
         self._rivals: dict[Resource, list[Heard]] = {}
         """The runs that started between this one's end and the first sight of each file."""
+        self._last_put: Callable[[], None] | None = None
+        """A fly scan's last projection waits for the run's end, since only that shows whether there are too many."""
+        self._has_surplus = False
         self._target: Target | None = None
         self._is_open, self._take, self._trouble = False, 1, ""
         self._error: BaseException | None = None
@@ -119,6 +126,7 @@ class Sending:
             self._jobs.put(None)
         self._jobs.join()
         self._pairing.forget()
+        self._last_put = None
         self._shelf, self._heard = Shelf(), queue.SimpleQueue()
         self._is_over.set()
 
@@ -162,6 +170,12 @@ class Sending:
         if doubt := pairing.place_the_rest(planned, self._run.is_stepped):
             self._fail(doubt)
         self._step(last=True)
+        if self._has_surplus and self._target:
+            self._fail(invalid(_SURPLUS))
+            self._jobs.join()
+            self._target.cancel()
+        elif self._last_put:
+            self._jobs.put(self._last_put)
         self._jobs.join()
         if pairing.unseen:
             self._fail(invalid(f"{len(pairing.unseen):,} readings cannot be had. {self._trouble}"))
@@ -179,6 +193,7 @@ class Sending:
             if self._target:
                 self._target.cancel()
             self._target, self._is_open, self._take = None, False, pairing.take
+            self._last_put, self._has_surplus = None, False
         self._trouble, unseen = "", list(pairing.unseen)
         for angle, samples in self._look(Files.angles, (one for one in unseen if one.kind == "angles"), last):
             pairing.see_angle(angle, samples)
@@ -233,8 +248,13 @@ class Sending:
             if (read_back := target.put(exposure, fetch())) and callable(exposure.frame.value):
                 exposure.frame.value = read_back
 
-        is_spare = self._pairing.lost and exposure.slot >= target.settings.count(exposure.kind)
-        if not is_spare:
+        count, is_flown = target.settings.count(exposure.kind), isinstance(exposure.frame.value, InFile)
+        is_flown &= exposure.kind == "projections" and not (self._run.is_stepped or target.settings.is_series)
+        if is_flown and exposure.slot == count - 1:
+            self._last_put = put
+        elif is_flown and exposure.slot >= count and not self._pairing.lost:
+            self._has_surplus = True
+        elif exposure.slot < count or not self._pairing.lost:
             self._jobs.put(put)
 
     def _open(self, frame: np.ndarray) -> Target:

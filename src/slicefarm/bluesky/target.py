@@ -17,6 +17,8 @@ from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.keywords import converted
 from slicefarm.model.processing import require_known
 from slicefarm.model.scan import FRAME_KINDS, FrameKind, PixelType, ScanSettings
+from slicefarm.sources.files.contents import Frame
+from slicefarm.sources.files.pixels import are_unsigned, convert
 
 log = logging.getLogger(__name__)
 
@@ -60,8 +62,9 @@ class Target:
             return None
         if index >= settings.count(kind):
             raise invalid(f"It has more than the {settings.count(kind):,} {kind} that were planned.")
-        with np.errstate(invalid="ignore"):
-            counts = pixels.astype(settings.dtype, copy=False)
+        counts = pixels = _as_counts(pixels)
+        if pixels.dtype != settings.dtype:
+            convert(pixels, counts := np.empty(pixels.shape, settings.dtype))
         if counts is not pixels and settings.dtype != "float32" and not np.array_equal(counts, pixels):
             raise invalid(f"Its {kind} do not fit {settings.dtype}. Give dtype='float32'.")
         self._call(lambda client: client.put_frame(self.scan, kind, index, counts, angle_deg))
@@ -101,6 +104,24 @@ class Target:
                 self.obstacle = None
                 return result
         raise Problem(503, "unavailable", f"Python exits, and frames of {self.scan} are not saved. {self.obstacle}")
+
+
+class _InMemory:
+    """A `Stack` of one frame."""
+
+    name, packed, path = "", False, None
+
+    def __init__(self, pixels: np.ndarray) -> None:
+        self._pixels, self.dtype, self.frame_shape = pixels, pixels.dtype, (pixels.shape[0], pixels.shape[1])
+
+    def read(self, index: int, rows: range) -> np.ndarray:
+        return self._pixels[rows.start : rows.stop]
+
+
+def _as_counts(pixels: np.ndarray) -> np.ndarray:
+    """Channel Access has no unsigned types. Each frame is judged by itself, since the others may be yet to come."""
+    has_wrapped = are_unsigned({"projections": [Frame(_InMemory(pixels), 0)], "flats": [], "darks": []}, [])
+    return pixels.view(pixels.dtype.str.replace("i", "u")) if has_wrapped else pixels
 
 
 async def _apart(client: AsyncClient) -> AsyncClient:

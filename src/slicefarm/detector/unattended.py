@@ -5,7 +5,7 @@ else the first that is free. So an attempt may be cut short and repeated, and a 
 
 Comparing means reading the whole file. A note in the user's cache spares that while the file stays as it is.
 Another says who cancelled a scan. Without it, a cancelled scan that matches its file is taken for the user's wish.
-A third has a scan's first projection. Without it, a file that has a deleted scan's name is taken for that scan's.
+A third has a scan's first and last projection. Without it, a deleted scan's namesake is taken for that scan.
 """
 
 import asyncio
@@ -26,7 +26,7 @@ from slicefarm.client import AsyncClient
 from slicefarm.client.retries import is_verdict
 from slicefarm.client.reuse import Reuse
 from slicefarm.detector.following import Follower, half_retaken, written_s
-from slicefarm.detector.joining import acquisition_of, first_lit, lenders_of
+from slicefarm.detector.joining import first_lit, lenders_of
 from slicefarm.detector.schedule import Frame, frames_of
 from slicefarm.detector.submission import reuse_for
 from slicefarm.detector.watching import Needs, Phase
@@ -147,7 +147,7 @@ class Unattended:
                     if state not in (_FREE, *_UNFINISHED) or await self._sends(guard, scan):
                         then = _Sent.read(await self._note(scan)).flags
                         unasked = [] if then == now.flags or state == _FREE else await self._unasked(guard, scan, then)
-                        _write(_notes_folder() / _name_note(scan), await _first_digest(guard))
+                        _write(_notes_folder() / _name_note(scan), await _digest_of_ends(guard))
                         self.unasked = unasked if state in _WHOLE else []
                         await self._write_note(scan, " ".join(now._replace(flags=_OTHER) if unasked else now))
                         return scan
@@ -162,7 +162,7 @@ class Unattended:
     async def _was_of_another(self, guard: Guard, scan: str) -> bool:
         """For a scan that was deleted or has expired. Only a note can still tell."""
         noted = _read(_notes_folder() / _name_note(scan))
-        return bool(noted) and noted != await _first_digest(guard)
+        return bool(noted) and noted != await _digest_of_ends(guard)
 
     async def _unasked(self, guard: Guard, scan: str, earlier_flags: str) -> list[str]:
         """In words. Without a note of `earlier_flags`, flats that a flag names may just have been taken anew."""
@@ -357,8 +357,11 @@ def _name_note(scan: str) -> str:
     return f"first-{digest_of(scan.encode())}"
 
 
-async def _first_digest(guard: Guard) -> str:
-    return acquisition_of(await asyncio.to_thread(first_lit, guard.read, guard.source.settings))
+async def _digest_of_ends(guard: Guard) -> str:
+    settings = guard.source.settings
+    first = await asyncio.to_thread(first_lit, guard.read, settings)
+    last = await asyncio.to_thread(guard.read, "projections", settings.angles - 1)
+    return f"{digest_of_pixels(first)} {digest_of_pixels(last)}"
 
 
 def _read(note: Path) -> str:

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 import numpy as np
 from msgspec import UNSET
 
+from slicefarm.model.exposures import exposure_share
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sectors import assumed_center
 from slicefarm.sources.files.angle_steps import TURN_RAD, while_moving
@@ -57,6 +58,8 @@ def unlike(planned: ScanSettings, found: ScanSettings, jitters: Mapping[str, flo
         was, has = _in_effect(planned, name), _in_effect(found, name)
         if name not in apart and was != has:
             words[name] = f"other {name}" if name == "shifts_px" else f"{name} {has} in place of {was}"
+    if (found.beam_hardening or found.steps) and exposure_share(planned.notes) != exposure_share(found.notes):
+        words["notes"] = "another exposure of the flats"
     then, now = planned.metadata or {}, found.metadata or {}
     for key in sorted((then.keys() | now.keys()) - {SOURCE_FILE}) if then else ():  # 0.8.0 recorded none.
         if not _is_same(key, then.get(key), now.get(key), found.pixel_size_um or 0, jitters.get(key, 0)):

@@ -24,6 +24,7 @@ from slicefarm.net.loops import run_together
 from slicefarm.net.openssl import answering
 from slicefarm.net.pool import Answer, Pool
 from slicefarm.net.server import CALLER_LEFT, checks
+from slicefarm.net.tasks import all_of
 from slicefarm.net.tls import trusting
 
 MOST_BYTES = 5 << 20
@@ -316,7 +317,8 @@ async def test_idle_connections_cost_a_tick_nothing_and_still_time_out():
         await reading
 
 
-async def test_pipelined_requests_give_others_a_turn_each(server):
+@pytest.mark.parametrize("connections", [1, 30])
+async def test_pipelined_requests_give_others_a_turn_each(server, connections):
     request, turns, handled_in, find = b"PUT /none HTTP/1.1\r\n\r\n", [0], [], Front._find_route
 
     async def count_turns():
@@ -329,8 +331,10 @@ async def test_pipelined_requests_give_others_a_turn_each(server):
         find(front, request)
 
     with patch.object(Front, "_find_route", noting):
-        answers = await run_together(server.raw(request * 200 + b"PUT /none HTTP/1.0\r\n\r\n"), count_turns())
-    assert answers.count(b"HTTP/1.1 404") == len(set(handled_in)) == 201
+        asking = (server.raw(request * 200 + b"PUT /none HTTP/1.0\r\n\r\n") for _ in range(connections))
+        answers = await run_together(all_of(asking), count_turns())
+    assert b"".join(answers).count(b"HTTP/1.1 404") == 201 * connections
+    assert len(set(handled_in)) >= 200 * connections, "Only a connection's first request may share its turn."
 
 
 async def test_a_length_may_have_any_number_of_leading_zeros(server):

@@ -6,7 +6,9 @@ Found by a model testing the guards from outside (`guards/pipelined_requests_sta
 
 **Cause.** A connection's task never waited while requests were unread. And a caller that said that it was a node was outside the bound until a request reached the guard, which a preflight or half a head never does.
 
-**Fix.** Each pipelined request gives the others a turn. Such callers are bounded as an owner of their own until they show a key, and so is the queue in which they wait.
+**A first fix that fell short.** Each pipelined request yielded once. That is fair by connection, and a model testing the fix from outside stalled the leader for 14 to 24 s with 5,000 of them.
+
+**Fix.** Pipelined requests, and all that follow one with no token, wait in one queue for each owner. Such callers are bounded as an owner of their own until they show a key, and so is the queue in which they wait.
 Counting them as strangers would let a crowd of viewers push out a node that has just dialled.
 
 A `Content-Length` with thousands of leading zeros got no answer, since `int` refuses so many digits. They are stripped first.

@@ -15,6 +15,7 @@ from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from http import HTTPStatus
 from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any
+from weakref import WeakValueDictionary
 
 import httptools
 from aiohttp import HttpVersion11, web
@@ -38,7 +39,7 @@ from slicefarm.net.connections import (
     size_of,
 )
 from slicefarm.net.convoys import Convoys, Manner, Member, Sharing
-from slicefarm.net.crowd import Caller, Crowd
+from slicefarm.net.crowd import STRANGERS, UNPROVEN_NODES, Caller, Crowd
 from slicefarm.net.server import CALLER, CALLER_LEFT, STATUSES, Wrapper, answer_handshake, own_fault, problem_response
 
 log = logging.getLogger(__name__)
@@ -308,6 +309,7 @@ class Front:
         """None while a convoy gathers."""
         self._convoys = Convoys(self._answer_together)
         self._tasks: set[asyncio.Task[None]] = set()
+        self._turns = WeakValueDictionary[str | None, asyncio.Lock]()
 
     def adopt(self, accepted: socket.socket, context: "Context | None") -> None:
         self.let_in(caller := Caller(accepted), context)
@@ -330,10 +332,15 @@ class Front:
             await connection.connect(caller.socket, context)
             with contextlib.closing(connection.transport):
                 while await self._answer(connection, caller):
-                    if connection.unread:  # With pipelined requests, nothing else would give others a turn.
-                        await asyncio.sleep(0)
+                    if connection.unread or caller.owner in (STRANGERS, UNPROVEN_NODES):
+                        await self._take_turn(caller.owner)
                 connection.transport.write_eof()
                 await _discard(connection, 1 << 62)  # Or a sender would get a reset in place of the answer.
+
+    async def _take_turn(self, owner: str | None) -> None:
+        """Nothing else holds back requests that are pipelined, or that the guard refuses. Each owner has one queue."""
+        async with self._turns.setdefault(owner, asyncio.Lock()):
+            await asyncio.sleep(0)
 
     async def _answer(self, connection: Connection, caller: Caller) -> bool:
         """Returns whether another request may follow, or raises if the connection can be closed at once."""

@@ -440,6 +440,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 
 - [accept-loss-lies-in-wait](recovery/accept-loss-lies-in-wait.md): A running SQLite ledger ignored `accept-loss`
 - [accept-loss-sets-newest-disk-aside](recovery/accept-loss-sets-newest-disk-aside.md): A recovery by the manual went on from the older disks
+- [answers-change-with-a-takeover-or-restore](recovery/answers-change-with-a-takeover-or-restore.md): Answers changed with a takeover, a restore or `finalize`
 - [archived-report-changes-after-a-restore](recovery/archived-report-changes-after-a-restore.md): A cancelled, archived scan got an earlier report after a restore
 - [backup-at-a-scans-end](recovery/backup-at-a-scans-end.md): A backup from the moment at which a scan ended, or was archived, lacked its manifest
 - [backup-during-rerun](recovery/backup-during-rerun.md): Backups did not bring back the recipe, and archived scans were called lost after a restore
@@ -466,10 +467,14 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [rebuilt-scan-holds-up-a-dead-stores-drain](recovery/rebuilt-scan-holds-up-a-dead-stores-drain.md): A dead store could not leave once a rebuilt scan had been archived or deleted
 - [rebuilt-series-not-yet-archived](recovery/rebuilt-series-not-yet-archived.md): An archived series was "asked" again just after a rebuild
 - [recipe-of-an-upgraded-scan-lacks-its-guess](recovery/recipe-of-an-upgraded-scan-lacks-its-guess.md): The recipe of an upgraded scan lacked its guess
+- [restore-finalises-an-upgrade](recovery/restore-finalises-an-upgrade.md): A restore finalised an upgrade
 - [restore-forgets-a-mixture](recovery/restore-forgets-a-mixture.md): A restore forgot that a scan may hold two acquisitions
+- [restore-forgets-reruns-and-empty-scans](recovery/restore-forgets-reruns-and-empty-scans.md): A restore forgot running re-runs, empty scans and measured frames
 - [restore-hides-missed-events](recovery/restore-hides-missed-events.md): After a restore, readers skipped events unawares
 - [restore-reorders-publications](recovery/restore-reorders-publications.md): A restore reordered a scan's publications
 - [restore-revives-revoked-token](recovery/restore-revives-revoked-token.md): A restore brought a revoked token back
+- [restore-seeks-a-store-at-its-old-address](recovery/restore-seeks-a-store-at-its-old-address.md): A restore sought a store at an address that it had left
+- [restore-undoes-a-deletion-or-cancellation](recovery/restore-undoes-a-deletion-or-cancellation.md): A restore undid a deletion or a cancellation
 - [restore-undoes-finalize](recovery/restore-undoes-finalize.md): A restore undid `finalize`
 - [restored-archive-lacks-its-description](recovery/restored-archive-lacks-its-description.md): `rebuild` left out archived scans that had been restored from the stores' backup
 - [restored-ledger-gives-zeros](recovery/restored-ledger-gives-zeros.md): An open Zarr array read as zeros after a restore
@@ -704,6 +709,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [unreadable-manifest-has-no-warning](upkeep/unreadable-manifest-has-no-warning.md): An archived manifest that the stores may not read had no warning
 - [unreadable-manifest-taken-for-damaged](upkeep/unreadable-manifest-taken-for-damaged.md): A manifest that the archive did not give was taken for damaged
 - [up-after-new-secret-cannot-archive](upkeep/up-after-new-secret-cannot-archive.md): After a change of secret, `up` made an archive that the cluster refused
+- [upgraded-step-stops-all-recomputing](upkeep/upgraded-step-stops-all-recomputing.md): Lost slices of an upgraded step kept all others from being recomputed
 - [upgraded-step-stops-recomputing](upkeep/upgraded-step-stops-recomputing.md): An upgraded step kept all lost slices from being recomputed
 - [versioned-bucket-stops-archiving](upkeep/versioned-bucket-stops-archiving.md): A bucket with versions stopped archiving
 - [write-meets-erase](upkeep/write-meets-erase.md): Deleting a running scan made its stores look faulty for a minute

@@ -20,7 +20,7 @@ def test_a_link_to_a_deleted_scans_slice_no_longer_works(start_farm):
     assert requests.get(link := link_of(farm, scan)).ok
     for store in ("store-0", "store-1"):
         farm.kill(store)
-    assert farm.ask("DELETE", scan_path(scan.name)).ok
+    assert farm.http.delete(farm.endpoints[0] + scan_path(scan.name)).status_code == 503  # Only the ledger has it.
     farm.kill("coordinator-0")  # It has had no time to tell the stores.
     for store in ("store-0", "store-1"):
         farm.restart(store)

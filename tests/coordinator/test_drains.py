@@ -161,6 +161,7 @@ async def left_on_a_dead_store(stage, monkeypatch):
 def with_a_forgotten_folder(*stores):
     stage = Upkeep()
     stage.disks.scan_id = "f0f0"
+    stage.disks.put_copy = AsyncMock(side_effect=unavailable("These disks have no folder for another's declaration."))
     stage.disks.blobs |= {store: {"flats.0.abc"} for store in stores}
     return stage
 

@@ -28,6 +28,7 @@ async def test_a_status_counts_a_frame_that_no_store_reported(state, monkeypatch
             stage.settle()
 
     term = SettlingAtOnce(stage.farm, None, MemoryLedger(stage.ledger), None, loaded_at=-math.inf)
+    term.manifests.require_on_stores = term.manifests.require_first  # It has no stores.
     for saved, index in enumerate([5, 9], start=1):
         record_frames(stage.ledger, scan.id, {f"projections/{index}": Record("d", HOLDERS)})
         now_s += 2  # As in a pause, the farm's own clock stands.

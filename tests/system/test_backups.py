@@ -69,7 +69,10 @@ def test_a_backup_of_a_scan_that_was_just_cancelled(start_farm, tmp_path, take_w
     farm.open(scan := random_scan())
     farm.send(scan, scan.slots[:-1])
     limit_files(farm, psutil.RLIM_INFINITY if take_writes else 1)
-    assert farm.ask("POST", f"{scan_path(scan.name)}/cancel").json()["state"] == "cancelled"
+    assert farm.http.post(f"{farm.endpoints[0]}{scan_path(scan.name)}/cancel").status_code == (
+        200 if take_writes else 503
+    )
+    assert farm.status(scan)["state"] == "cancelled"
     with restoring(farm, folders_of_stores(farm), tmp_path / "backup"):
         limit_files(farm, psutil.RLIM_INFINITY)
         before = told(farm, scan)

@@ -39,6 +39,8 @@ def test_no_frame_goes_to_two_drained_stores(start_farm, fault):
         farm.signal(name, signal.SIGSTOP)
     drain(farm, *drained)
     farm.kill("coordinator-0")
+    declared = [(blob.store, blob.name) for blob in blobs_on(farm, *drained)]  # A paused one keeps what it had.
+    assert all(fault == "they wake" and name.startswith("declaration.") for _, name in declared)
     for name in (restarting := {"they restart": drained, "the others restart": staying}.get(fault, [])):
         farm.kill(name)
     for name in restarting:
@@ -47,7 +49,7 @@ def test_no_frame_goes_to_two_drained_stores(start_farm, fault):
         farm.signal(name, signal.SIGCONT)
     farm.send(scan, scan.slots[:8])
     assert [frames_on(farm, name) for name in staying + drained] == [8, 8, 0, 0]
-    assert not blobs_on(farm, *drained)
+    assert [(blob.store, blob.name) for blob in blobs_on(farm, *drained)] == declared
 
 
 def test_a_frame_that_was_being_written_as_its_store_was_paused_and_drained_gets_two_other_holders(start_farm):

@@ -17,7 +17,9 @@ from checker.sim.rig import Rig
 from slicefarm.blobs.sidecars import latest_declaration, pack_declaration
 from slicefarm.coordinator.upkeep import reviver
 from slicefarm.model.acquisitions import successor
+from slicefarm.model.changes import MEMBERS_KEY, Changes, Nodes
 from slicefarm.model.errors import Problem
+from slicefarm.model.recipe import Rerun
 from slicefarm.model.records import Header
 from slicefarm.model.scan import ScanSettings
 from slicefarm.model.sidecars import Declaration
@@ -26,6 +28,11 @@ from tests.system.test_acquisitions import OTHERS, OWN, handed_over, send
 
 SETTINGS = msgspec.convert(
     {"rows": 2, "columns": 16, "center": 7.5, "flats": 1, "darks": 0, "angles_deg": [7.5 * it for it in range(24)]},
+    ScanSettings,
+)
+SERIES = msgspec.convert(
+    {"rows": 2, "columns": 16, "center": 7.5, "flats": 1, "darks": 0}
+    | {"angle_start_deg": 0, "angle_step_deg": 15, "max_projections": 24, "window": 12},
     ScanSettings,
 )
 
@@ -176,3 +183,104 @@ def test_a_declaration_with_an_end_outranks_the_one_that_an_audit_wrote_for_a_ha
     (first,) = pack_declaration(bound).blobs
     (second,), (ended,) = pack_declaration(handed, first).blobs, pack_declaration(replace(handed, end=24)).blobs
     assert latest_declaration({first: ["s0"], second: ["s0", "s1"], ended: ["s0"]}) == ended
+
+
+@pytest.mark.parametrize("ending", ["delete", "cancel"])
+@simulated()
+async def test_an_ending_is_confirmed_only_once_a_store_knows_of_it(ending):
+    async with running() as (rig, client), rig.client(patience_s=10) as impatient:
+        await begin(client)
+        rig.held_down.update(stores := [it.name for it in rig.role("store")])
+        for store in stores:
+            rig.kill(store)
+        with pytest.raises(Problem) as refusal:
+            await getattr(impatient, ending)("g/a")
+        assert refusal.value.status == 503
+        rig.start(stores[0])
+        await getattr(client, ending)("g/a")
+        await restore(rig)
+        await client.rebuild()
+        assert [it.state for it in await listed(client)] == ["cancelled"] * (ending == "cancel")
+
+
+async def listed(client):
+    return (await client.scans()).scans
+
+
+@simulated()
+async def test_empty_stalled_and_complete_scans_come_back_in_their_order():
+    async with running() as (rig, client):
+        await client.open("g/empty", SETTINGS)
+        for number, projections in enumerate([3, 24, 3, 24]):
+            await begin(client, projections, name=f"g/{number}")
+        await client.wait("g/3")
+        await client.open("g/last", SETTINGS)
+        before = [(it.name, it.accepted_at) for it in await listed(client)]
+        await restore(rig)
+        assert not (await client.rebuild()).left
+        assert [(it.name, it.accepted_at) for it in await listed(client)] == before
+
+
+@pytest.mark.parametrize("is_series", [False, True])
+@simulated()
+async def test_a_rerun_that_had_not_ended_comes_back_and_goes_on(is_series):
+    async with running() as (rig, client):
+        await begin(client, *((12, SERIES) if is_series else (24, SETTINGS)))
+        if not is_series:
+            await client.wait("g/a")
+            rig.pause("worker-0")
+        await client.rerun("g/a", "again", Rerun(center=8))
+        pixels = await client.slice_file("g/again/volumes/0", 1, 30) if is_series else None
+        await restore(rig)
+        assert not (await client.rebuild()).left
+        with pytest.raises(Problem, match="other settings"):
+            await client.rerun("g/a", "again", Rerun(center=9))
+        if is_series:
+            assert await client.slice_file("g/again/volumes/0", 1, 30) == pixels
+            await send(client, OWN, range(12, 24))
+        status = await client.wait("g/again")
+        assert (status.state, status.center, status.rerun_of) == ("complete", 8, "g/a")
+
+
+@simulated()
+async def test_a_stalled_scan_that_is_deleted_under_a_new_leader_counts_as_used():
+    async with running() as (rig, client):
+        for group in "ab":
+            await begin(client, name=f"{group}/rock")
+        await asyncio.sleep(6)
+        await client.delete("a/rock")
+        for node in rig.role("coordinator"):
+            rig.kill(node.name)
+        await client.delete("b/rock")
+        used = (await client.usage()).groups
+        assert used["a"].written_bytes == used["b"].written_bytes > 0
+
+
+@simulated()
+async def test_a_store_that_has_moved_back_since_the_backup_is_found():
+    async with running() as (rig, client):
+        await begin(client)
+        home = rig.config.stores[0]
+        backup = await back_up(rig, 1)
+        away = Changes().replacing([home], Nodes.of([replace(home, port=home.port + 100)]))
+        backup.values[MEMBERS_KEY] = msgspec.msgpack.encode(away)
+        lose_the_ledger(rig, backup, has_power=True)
+        rig.start()
+        assert (await client.rebuild()).rejoined == [home.name]
+        await rig.ready()
+
+
+@simulated()
+async def test_slices_that_were_archived_since_the_backup_are_not_called_lost():
+    async with running() as (rig, client):
+        await begin(client, 14, SERIES)
+        await client.slice_file("g/a/volumes/0", 1, 30)
+        backup = await back_up(rig, 2)
+        await send(client, OWN, range(14, 24))
+        await client.wait("g/a")
+        await client.archive("g/a")
+        await asyncio.sleep(15)
+        await restore(rig, backup)
+        for _ in range(100):
+            await asyncio.sleep(0.1)
+            assert not (await client.status("g/a")).lost

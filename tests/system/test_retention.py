@@ -180,7 +180,9 @@ def test_a_drain_ends_although_a_pack_has_only_bytes_that_nothing_describes(star
     farm.open(waiting := random_scan())
     torn_id = farm.get(f"{scan_path(waiting.name)}/recipe").json()["id"]
     farm.kill("store-0")
-    (pack := Path(farm.nodes["store-0"]["data_dir"], "blobs", torn_id, "pack")).parent.mkdir()
+    pack = Path(farm.nodes["store-0"]["data_dir"], "blobs", torn_id, "pack")
+    shutil.rmtree(pack.parent, ignore_errors=True)  # It may have had a copy of the declaration.
+    pack.parent.mkdir()
     pack.write_bytes(b"what a power loss left")
     farm.restart("store-0")
     assert farm.ask("PUT", "/v1/cluster/draining/store-0").status_code == 200

@@ -111,6 +111,7 @@ def test_a_finished_series_that_lacks_a_frame_returns_with_its_end_and_its_whole
             farm.open(series)
         done = rebuild(farm)
         assert done["left"] == {}
+        assert not is_taken or farm.ask("DELETE", scan_path(series.name)).ok  # The namesake has a declaration too.
         (series.name,) = done["renamed"] if is_taken else [series.name]
         assert farm.get(f"{scan_path(series.name)}/report").json() == report
         assert farm.publications(many.volume(series, 100)) == published

@@ -17,6 +17,14 @@ from tests.waiting import eventually
 STORES, OTHERS = ["store-0", "store-1"], ["ledger-0", "coordinator-0"]
 
 
+def delete_once(farm, scan):
+    """With no store, the ledger has the deletion, but it is not confirmed."""
+    farm.status(scan)
+    status = farm.http.delete(farm.endpoints[0] + scan_path(scan.name)).status_code
+    assert farm.ask("GET", scan_path(scan.name)).status_code == 410
+    return status
+
+
 @pytest.mark.parametrize("staying", [[], ["store-0"]], ids=["with no store running", "one of its stores stays in"])
 def test_real_scans_outlast_a_trial_s_ledger_and_coordinator(tmp_path, staying):
     folder, real = tmp_path / "farm", tmp_path / "real"
@@ -38,7 +46,7 @@ def test_real_scans_outlast_a_trial_s_ledger_and_coordinator(tmp_path, staying):
         for store in [] if staying else STORES:
             farm.kill(store)
         for scan in scans:
-            assert farm.ask("DELETE", scan_path(scan.name)).ok
+            assert delete_once(farm, scan) == (200 if staying else 503)
 
     put_back("archive", *(store for store in STORES if store not in staying))
     with running(folder, folder / "archive") as farm:
@@ -58,7 +66,7 @@ def test_stores_that_join_a_running_ledger_keep_what_it_deleted_before_until_tha
     with running(folder, None) as farm:
         for store in STORES:
             farm.kill(store)
-        assert farm.ask("DELETE", scan_path(scan.name)).ok
+        assert delete_once(farm, scan) == 503
         for store in STORES:
             shutil.rmtree(folder / store)
             ((real / store).rename(folder / store) / MARK_FILE).unlink()

@@ -45,3 +45,14 @@ async def test_a_restore_with_no_backup_does_not_finalize_an_upgrade(tmp_path):
     stamp_folder(tmp_path, KNOWN.oldest)
     await join(ledger, handshake := Handshake(), tmp_path, is_coordinator=True)
     assert handshake.version == msgspec.msgpack.decode(ledger.values[VERSION_KEY]) == KNOWN.oldest
+
+
+async def test_a_restore_onto_an_empty_coordinator_takes_the_version_from_the_stores(tmp_path):
+    await (ledger := MemoryLedger()).transact(put={LOSS_KEY: b"once"})
+    for name in ("store", "coordinator"):
+        (tmp_path / name).mkdir()
+    stamp_folder(tmp_path / "store", KNOWN.newest - 1)
+    await join(ledger, store := Handshake(), tmp_path / "store", is_coordinator=False)
+    await join(ledger, coordinator := Handshake(), tmp_path / "coordinator", is_coordinator=True)
+    coordinator.check(store.header, str)
+    assert coordinator.version == KNOWN.newest - 1

@@ -21,7 +21,7 @@ from slicefarm.coordinator.leadership import Fence
 from slicefarm.coordinator.migration import upgrade
 from slicefarm.ledger.client import Ledger
 from slicefarm.ledger.protocol import RESCUED_KEY
-from slicefarm.model.accounts import COUNTED_KEY, SERVICE_KEY
+from slicefarm.model.accounts import COUNTED_KEY, FIRST_EPOCH_KEY, SERVICE_KEY
 from slicefarm.model.changes import MEMBERS_KEY, PLACES_KEY, Changes, Nodes
 from slicefarm.model.errors import Problem
 from slicefarm.model.membership import Membership
@@ -76,6 +76,7 @@ _SINGLE_KEYS = [
     SEALED_KEY,
     SILENCES_KEY,
     SERVICE_KEY,
+    FIRST_EPOCH_KEY,
     COUNTED_KEY,
 ]
 _READ_AHEAD_S, _NEXT_BEAT_S = 1.0, 0.25

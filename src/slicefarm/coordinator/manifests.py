@@ -15,6 +15,7 @@ import secrets
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol
+from weakref import WeakSet
 
 from msgspec.structs import replace
 
@@ -30,7 +31,8 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.labels import Label
 from slicefarm.model.placement import Offer, failure_domains, place
 from slicefarm.model.record_set import encode_manifest
-from slicefarm.model.records import ENDED_PREFIX, FORMAT, Header, Record, ScanKeys
+from slicefarm.model.records import ENDED_PREFIX, FORMAT, MANIFEST_SLOT, Header, Record, ScanKeys, blob_slot
+from slicefarm.model.segments import outer_id
 from slicefarm.net.complaints import Complaints
 from slicefarm.net.hedging import Hedger
 
@@ -79,7 +81,10 @@ class ManifestWriter:
         self._domain_of: Callable[[str], str] = term.farm.fleet.members.machine_of
         self._firsts: dict[str, asyncio.Task[Written | Problem | None]] = {}
         """By the scan's id, until its first audit."""
-        self._only_in_ledger: set[str] = set()
+        self._only_in_ledger: dict[str, str] = {}
+        """Their names, by id."""
+        self._on_stores = WeakSet[Stored]()
+        """This leader has written a manifest of them."""
 
     def is_only_in_ledger(self, scan: Stored) -> bool:
         """The stores did not take its first manifest, nor any since."""
@@ -115,6 +120,16 @@ class ManifestWriter:
         self.begin_first(scan)
         if (first := self._firsts.get(scan.id)) and isinstance(failure := await asyncio.shield(first), Problem):
             raise Problem(failure.status, failure.code, failure.detail, failure.extra)
+
+    async def require_on_stores(self, scan: Stored) -> None:
+        """Before an answer that no rebuilt ledger may undo. Raises a 503 unless a store has the scan's manifest."""
+        await self.require_first(scan)
+        for scan_id, name in list(self._only_in_ledger.items()):
+            if scan_id != scan.id and outer_id(scan_id) == scan.id:
+                await self.require_on_stores(await self._term.scan(name))
+        if scan.header.on_stores and not (scan.header.manifest or scan in self._on_stores):
+            await self.write_sidecar(scan, (await self._pack(scan, scan.records.copy(), description(scan)))[1])
+            self._on_stores.add(scan)
 
     async def require_firsts(self, headers: Mapping[str, Header]) -> None:
         """The same for those of these, by name, that have ended. One that cannot be loaded holds up no other."""
@@ -160,7 +175,7 @@ class ManifestWriter:
             return None  # It ended long ago.
         with self._complaints.noting(_KEPT_IN_LEDGER, Exception):
             return await self._write_to_stores(scan, _FIRST_WITHIN_S)
-        self._only_in_ledger.add(scan.id)
+        self._only_in_ledger[scan.id] = scan.name
         with self._complaints.noting("Cannot keep a copy of a scan's manifest", Exception):
             self._farm.upkeep.manifest_spared(scan, compacted_values(scan))
         return None
@@ -214,10 +229,11 @@ class ManifestWriter:
             return (await self._write_to_stores(scan)).record
         return await self._write_to_archive(scan, compacted_values(scan))
 
-    async def _write_to_stores(self, scan: Stored, within_s: float | None = None) -> Written:
+    async def _pack(
+        self, scan: Stored, records: dict[str, Record], described: dict[str, bytes]
+    ) -> tuple[str, BlobBatch]:
         # An earlier leader may still be dropping the blob that it wrote for these values. So no name is used twice.
-        records, described, salt = scan.records.copy(), description(scan), secrets.token_bytes(8)
-        label, tail_s = self._label(scan), scan.header.tail_s
+        label, salt = self._label(scan), secrets.token_bytes(8)
 
         def pack() -> tuple[str, BlobBatch]:
             return pack_manifest(
@@ -225,17 +241,20 @@ class ManifestWriter:
             )
 
         if len(records) <= _FEW_RECORDS:
-            digest, batch = pack()
-        else:
-            async with self._packing:
-                digest, batch = await asyncio.to_thread(pack)
+            return pack()
+        async with self._packing:
+            return await asyncio.to_thread(pack)
 
+    async def _write_to_stores(self, scan: Stored, within_s: float | None = None) -> Written:
+        records, described, tail_s = scan.records.copy(), description(scan), scan.header.tail_s
+        digest, batch = await self._pack(scan, records, described)
         holders = await self._put(scan, batch, 2, within_s)
         if self._farm.fleet.members.copies(ended=True) == 3 and not within_s:
             with contextlib.suppress(Problem):  # An audit sees to it.
                 holders += await self._put(scan, batch, 1, beside=holders)
         self._farm.fleet.note_writes(scan.id, holders)
-        self._only_in_ledger.discard(scan.id)
+        self._only_in_ledger.pop(scan.id, None)
+        self._on_stores.add(scan)
         return Written(Record(digest, tuple(holders)), records, described, tail_s)
 
     async def _put(
@@ -258,6 +277,10 @@ class ManifestWriter:
         stores, members = self._hedger.best_first(self._term.running_tier()), self._farm.fleet.members
         if members.machines(stores) < 2:
             raise unavailable("No second machine can check the archive just now.")
+        # An earlier write may have been cut short between its two copies, and this one may get another name.
+        listed = await self._stores.list_archived_blobs(stores[0], scan.id)
+        if earlier := sorted(blob for blob in listed if blob_slot(blob) == MANIFEST_SLOT):
+            await self._stores.check_archive(stores[0], ArchiveRequest(scan.id, earlier))
         digest, batch = pack_manifest({**values, **self._label(scan)})
         request = ArchiveRequest(scan.id, list(batch.blobs))
         (writer,) = await self._hedger.ask(stores, lambda s: self._stores.put_copy(s, scan.id, batch), batch.size_bytes)

@@ -38,7 +38,8 @@ async def join(ledger: Ledger, handshake: Handshake, folder: Path, is_coordinato
     """Returns once the ledger has told a store or a coordinator the cluster version, or raises if it cannot work at it.
 
     The first coordinator gives a ledger that has no version its own newest, since no earlier release has used it.
-    One that has accepted a loss may be from before an upgrade was finalised, so the folder's stamp then counts too.
+    One that has accepted a loss may be from before an upgrade was finalised, so the folders' stamps then count too.
+    If it has no version, it begins with the oldest, and the leader raises that to what any node has stamped.
     """
     span, stamp = handshake.offer.span, 0
     with contextlib.suppress(OSError):
@@ -48,10 +49,11 @@ async def join(ledger: Ledger, handshake: Handshake, folder: Path, is_coordinato
             values = (await ledger.transact(read=[VERSION_KEY, LOSS_KEY])).values
             stamped = stamp if LOSS_KEY in values and stamp >= span.oldest else 0
             if not (found := values.get(VERSION_KEY)) and is_coordinator:
-                found = await _swap(ledger, None, stamped or span.newest)
+                found = await _swap(ledger, None, (stamped or span.oldest) if LOSS_KEY in values else span.newest)
             break
         await asyncio.sleep(_AGAIN_S)
     if found is None:
+        handshake.learn(stamped)
         return
     if not span.oldest <= (version := _decoded(found)) <= span.newest:
         remedy = "Upgrade slicefarm" if version > span.newest else "Finalise the upgrade to the release before it first"

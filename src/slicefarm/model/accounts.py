@@ -5,6 +5,8 @@ import datetime
 import msgspec
 
 USAGE_PREFIX, COUNTED_KEY, SERVICE_KEY = "usage/", "counted", "service"
+FIRST_EPOCH_KEY = "first-epoch"
+"""The epoch in which the cluster came to version 8, unless that was under release 0.11.0."""
 MAX_LISTED_AS_EXPIRING = 10_000
 
 

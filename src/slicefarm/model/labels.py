@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from slicefarm.model.moments import LedgerMoment
 from slicefarm.model.records import Header
+from slicefarm.model.segments import outer_id
 
 _KEY = "label"
 
@@ -56,6 +57,9 @@ class Rebuilt(msgspec.Struct):
     """Stores that had left as far as the ledger knew, and were taken back because they hold data."""
     renamed: dict[str, str] = {}
     """Scans that are back under these names, since other scans have taken those that they had."""
+
+    def lacks_part_of(self, scan_id: str) -> bool:
+        return scan_id in map(outer_id, (*self.lacking, *self.doubted))
 
     def doubt(self, item: str, why: str) -> None:
         self.left[item] = why

@@ -16,7 +16,7 @@ import msgspec
 import xxhash
 
 from slicefarm.model.acquisitions import is_successor
-from slicefarm.model.recipe import CenterSearch
+from slicefarm.model.recipe import CenterSearch, Origin
 from slicefarm.model.records import Header, Record
 from slicefarm.model.report import RowCheck
 from slicefarm.model.scan import FrameKind, ScanSettings
@@ -41,11 +41,13 @@ class Declaration(msgspec.Struct, frozen=True):
     """As in its header."""
     acquisition: str | None = None
     """Only the leader adds it, since a store writes its declaration before the scan is bound."""
+    origin: Origin | None = None
+    """Of a re-run. Releases up to 0.11.0 leave it out."""
 
     @classmethod
     def of(cls, name: str, header: Header, settings: ScanSettings) -> "Declaration":
         """Without what changes while the scan runs, so that all stores write the same blob."""
-        fields = "accepted_at", "is_series", "recipe_format", "rerun_of", "binds"
+        fields = "accepted_at", "is_series", "recipe_format", "rerun_of", "flats_from", "segment_volumes", "binds"
         lasting = {field: getattr(header, field) for field in fields}
         return cls(name, Header(header.id, "stalled", 0, header.engine, **lasting), settings)
 

@@ -34,9 +34,11 @@ from slicefarm.coordinator.core.reruns import keeps_center
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.coordinator.upkeep.archive_claim import begin_archive
+from slicefarm.coordinator.upkeep.declarer import declare_at_once, declare_soon
 from slicefarm.coordinator.upkeep.eraser import confirm_deletions, delete
 from slicefarm.coordinator.upkeep.publications import make_lasting
 from slicefarm.coordinator.upkeep.rebuilder import catch_up, catch_up_to_send, rebuild
+from slicefarm.model import processing
 from slicefarm.model.acquisitions import Opening, prefix_of
 from slicefarm.model.api import Publications, ScanStatus
 from slicefarm.model.errors import Problem, invalid, unavailable, unknown_scan
@@ -130,6 +132,8 @@ async def _open_scan(
         await term.look_for_frames(scan)
         await catch_up_to_send(term, scan)
     entry = farm.catalog.entry(name)
+    if entry and new and not dry_run:
+        await declare_soon(term, await term.scan_or_series(name))
     accepted = farm.placing.ingest(farm.catalog.in_memory(entry.header.id) if entry else None)
     if entry and entry.header.binds and not dry_run:
         acquisition = acquisition or secrets.token_hex(16)
@@ -167,9 +171,11 @@ async def _open_rerun(term: Term, request: web.Request, name: str, asked: Rerun)
                 409, "conflict", f"The lender of its flats is now called {lender!r}. Give that as flats_from."
             )
         new = await _accept_rerun(term, request, name, source, asked, centered, origin.volumes if origin else None)
-    scan = await term.scan(name)
-    if not scan.origin or (scan.origin.scan_id, scan.origin.asked) != (source_id, asked):
+    scan = await term.scan_or_series(name)
+    if not scan.origin or scan.origin.scan_id != source_id or not _is_same_rerun(scan.origin.asked, asked, scan):
         raise _name_taken(name)
+    if not (scan.header.ended or term.farm.catalog.indexes.may_lack_records(scan.header)):
+        await declare_at_once(term, scan)
     (status,) = await term.with_sources(await term.status(name))
     return json_response(status, 201 if new else 200)
 
@@ -265,6 +271,8 @@ async def get_publications(term: Term, request: web.Request) -> web.Response:
 async def cancel_scan(term: Term, request: web.Request) -> web.Response:
     await catch_up(term, await scan_of(term, request))
     term.farm.lifecycle.scan_cancelled(await scan_of(term, request), token_of(request))
+    if (scan := await scan_of(term, request)).header.phase == "cancelled":
+        await term.manifests.require_on_stores(scan)
     return await _status(term, request, frames_lag_s=0)
 
 
@@ -333,6 +341,12 @@ def _is_a_repeat(declared: ScanSettings, settings: ScanSettings) -> bool:
     settings = replace(settings, tolerance=declared.tolerance) if settings.tolerance is UNSET else settings
     hints = {"flats_last": settings.flats_last, "blank_projections": settings.blank_projections}
     return declared.skip_projections == settings.skip_projections and replace(declared, **hints) == settings
+
+
+def _is_same_rerun(earlier: Rerun, asked: Rerun, rerun: Queued) -> bool:
+    """The first request may have come before cluster version 8. That makes no odds if it gave no correction."""
+    is_plain = all(getattr(rerun.declared, it) in (UNSET, None, (), "average", 0) for it in processing.CORRECTIONS)
+    return earlier == asked or (is_plain and earlier == asked.as_in_0_10())
 
 
 def _is_dry_run(request: web.Request) -> bool:

@@ -13,7 +13,7 @@ from slicefarm.ledger.joining import raise_version
 from slicefarm.model.engines import version_at
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.nodes import Node
-from slicefarm.model.versions import NodeVersion, Versions
+from slicefarm.model.versions import ACCOUNTS, NodeVersion, Versions
 from slicefarm.net.calls import greet, handshake_of
 from slicefarm.net.server import json_response
 
@@ -40,6 +40,9 @@ async def finalize(term: Term, _: web.Request) -> web.Response:
         raise Problem(409, "conflict", detail)
     if found.newest > found.version and term.farm.fleet.now_s < LEASE_S:
         raise unavailable("This coordinator has just taken over, and may not have heard from every worker yet.")
+    if found.version < ACCOUNTS <= found.newest:
+        term.farm.upkeep.keeping_begins()
+        await term.settle()
     engines = await asyncio.to_thread(engine.fingerprints)
     handshake_of(term.stores.session).learn(version := await raise_version(term.ledger, found.newest))
     term.farm.staffing.engine = engines[version_at(version)]

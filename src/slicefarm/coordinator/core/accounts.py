@@ -47,6 +47,10 @@ class Accounts:
                 left_s -= share_s
         self._counted[boot], self._heard[boot] = (total_s, now_s), dict(by_group)
 
+    def discard(self) -> None:
+        """Nothing counts before cluster version 8."""
+        self._unsaved.clear()
+
     def save(self, term: str, unix_s: float, now_s: float, boots: Container[str]) -> list[Write]:
         """`boots` are of the workers that the leader knows."""
         if not self._unsaved:

@@ -304,6 +304,8 @@ class Catalog(CatalogView):
             scan.header = entry.header
             if not before.ended:
                 self._count_end(scan)
+        elif not (before.ended or is_inner(scan_id)):
+            self.accounts.add(entry.name, Used(written_bytes=round(before.size_bytes - before.reserved_bytes)))
 
     def compact(self, scan: Stored) -> None:
         """For a scan that has ended, and whose records are all known. Its values are in the ledger afterwards."""

@@ -278,6 +278,8 @@ class Farm:
         if (service := self._catalog.service).is_running:
             usage = self._catalog.accounts.save(self._term, self.unix_s, service.now_s, self.fleet.workers)
             self._catalog.writes += service.save() + usage
+        else:
+            self._catalog.accounts.discard()
         reruns, ending = self._catalog.unsettled_reruns.copy(), self.tails.ending.copy()
         flush = Flush(tuple(self._catalog.writes), reruns, ending, self.unix_s, searches)
         self._catalog.writes.clear()

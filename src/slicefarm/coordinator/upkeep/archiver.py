@@ -24,7 +24,7 @@ from slicefarm.coordinator.core.upkeep.audits import RETRY_S, Outcome
 from slicefarm.coordinator.salvage import WENT_FURTHER
 from slicefarm.coordinator.term import Term
 from slicefarm.model.errors import Problem, unavailable
-from slicefarm.model.records import MANIFEST_SLOT, Header, blob_name, blob_slot
+from slicefarm.model.records import Header, blob_name
 
 log = logging.getLogger(__name__)
 
@@ -133,9 +133,6 @@ class Archiver:
                 f"{', '.join(sorted(blind))} cannot see all that was written. "
                 "A mount that caches listings catches up by itself. If this lasts, is archive_dir mounted there?"
             )
-        # An earlier leader may have died between a manifest's two copies, and this one's may get another name.
-        if earlier := sorted({blob for listing in listings for blob in listing if blob_slot(blob) == MANIFEST_SLOT}):
-            await self._stores.check_archive(stores[0], ArchiveRequest(scan.id, earlier))
         await self._term.manifests.write_for_archive(scan)
         if scan.header.phase != "deleted":
             self._farm.upkeep.scan_archived_twice(scan)

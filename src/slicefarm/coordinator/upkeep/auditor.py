@@ -253,7 +253,7 @@ class Auditor:
             if await self._restored.adopt_from_archive(scan, archived, stored - archived, began.ended):
                 return Outcome(again_in_s=0)
             self._complaints.add("The archive has a scan, but cannot be brought to agree with the ledger", scan.name)
-            archived = None
+            absences, archived = absences.with_some_archived({*map(blob_slot, archived & absent)}), None
         source, lender = await self._term.sources_of(scan) if absences.missing else (scan, None)
         if (volumes := await self._term.series.to_recompute(scan, absences.missing)) is None:
             source = None

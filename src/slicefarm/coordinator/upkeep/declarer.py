@@ -1,4 +1,4 @@
-"""Keeps what the stores know of a scan that has not ended up to date. They write its first declaration themselves.
+"""Keeps what the stores know of a scan that has not ended up to date. They too write its first declaration.
 
 Receipts do not last. So frames are listed as winners when their scan stalls or has run for long, and when they move.
 
@@ -31,10 +31,11 @@ from slicefarm.model.sidecars import LEAST_KEPT_RECEIPTS, Declaration, takes_fra
 from slicefarm.model.versions import SIDECARS
 from slicefarm.net.hedging import Hedger
 
-_declared = WeakKeyDictionary[Series, object]()
+_declared = WeakKeyDictionary[Stored, object]()
 _publications_owed, _receipts_ageing = WeakSet[Stored](), WeakSet[Stored]()
 _listed = WeakKeyDictionary[Stored, set[str]]()
 """The slots that this leader has put into lists of winners."""
+_DECLARE_WITHIN_S = 1.0
 _COUNT_EVERY_S, _ROUNDS_A_RECEIPT_LASTS = 1.0, 3
 
 
@@ -51,7 +52,7 @@ async def declare(term: Term, scan: Stored, listings: Mapping[str, Listing]) -> 
     may_lack_angles = is_unprepared and scan.declared.measured_angles
     is_due = takes_frames(header) and (header.phase == "stalled" or may_lack_angles or scan in _receipts_ageing)
     term.farm.findings.prepared.discard(scan.id)
-    if _is_worth_declaring(scan) and not is_inner(scan.id):
+    if not is_inner(scan.id):
         latest = latest_declaration(sound_copies(listings, "declaration"))
         try:
             if isinstance(scan, Series):
@@ -115,14 +116,23 @@ def _owe_publications(term: Term, scan: Stored) -> None:
             term.farm.unlisted.add(outer_id(scan.id), number, count)
 
 
-async def declare_at_once(term: Term, series: Series) -> None:
+async def declare_at_once(term: Term, scan: Stored) -> None:
     """Before an answer that no rebuilt ledger may undo. Raises a 503 if no store takes it."""
-    await term.manifests.require_first(series)
-    if (not series.header.ended or term.manifests.is_only_in_ledger(series)) and _is_worth_declaring(series):
-        declaration = _brought_up_to_date(None, series)
-        if _declared.get(series) != declaration.gist:
-            await term.manifests.write_sidecar(series, pack_declaration(declaration))
-            _declared[series] = declaration.gist
+    await term.manifests.require_first(scan)
+    if not scan.header.ended or term.manifests.is_only_in_ledger(scan):
+        declaration = _brought_up_to_date(None, scan) if isinstance(scan, Series) else _plain(scan)
+        if _declared.get(scan) != declaration.gist:
+            await term.manifests.write_sidecar(scan, pack_declaration(declaration))
+            _declared[scan] = declaration.gist
+
+
+async def declare_soon(term: Term, scan: Stored) -> None:
+    """A new scan has nothing to lose but its name, so busy stores must not keep its sender waiting."""
+    try:
+        async with asyncio.timeout(_DECLARE_WITHIN_S):
+            await declare_at_once(term, scan)
+    except (Problem, TimeoutError):
+        term.farm.audits.add(scan.id)
 
 
 async def read_declaration(term: Term, scan_id: str, listings: Mapping[str, Listing]) -> Declaration | None:
@@ -141,19 +151,9 @@ async def end_as_declared(term: Term, series: Series, declaration: Declaration |
             term.farm.audits.add(series.id)
 
 
-def _is_worth_declaring(scan: Stored) -> bool:
-    """A series may be finished before its first frame, and the stores' own declaration has no end.
-
-    A re-run comes back only from a backup, but its whole segments need its centre and its report.
-    """
-    if scan.origin:
-        return isinstance(scan, Series) and bool(scan.course.volumes.edges)
-    return bool(scan.saved_frames or (isinstance(scan, Series) and scan.course.end))
-
-
 def _plain(scan: Stored) -> Declaration:
     declaration = Declaration.of(scan.name, scan.header, scan.declared)
-    return replace(declaration, is_mixed=scan.header.is_mixed, acquisition=scan.acquisition)
+    return replace(declaration, is_mixed=scan.header.is_mixed, acquisition=scan.acquisition, origin=scan.origin)
 
 
 def _brought_up_to_date(told: Declaration | None, series: Series) -> Declaration:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
@@ -13,7 +14,7 @@ from slicefarm.coordinator.core.upkeep.deletions import speak_for_a_machine, spe
 from slicefarm.coordinator.term import Term
 from slicefarm.coordinator.upkeep.copier import Copier
 from slicefarm.coordinator.upkeep.scrubber import Scrubber
-from slicefarm.model.errors import Problem
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.labels import Tombstone
 from slicefarm.model.moments import UNATTENDED, LedgerMoment
 from slicefarm.model.old_formats import predates_archive_owners
@@ -24,6 +25,7 @@ from slicefarm.net.hedging import Hedger
 
 log = logging.getLogger(__name__)
 
+_BURY_WITHIN_S, _BURY_AGAIN_S = 5.0, 0.1
 _ERASURE_OVERDUE_S = 30.0
 """Health tells of one that has failed for so long. A restart or a takeover fails some in passing."""
 
@@ -47,7 +49,8 @@ async def confirm_deletions(term: Term) -> None:
 
 async def delete(term: Term, name: str, token: str, only_if: Callable[[Header], bool] = lambda _: True) -> None:
     await term.settle()  # Every store that has been served so far can then tell that it took part.
-    entry = await term.entry(name)
+    if (entry := await term.entry(name)) and entry.header.phase == "deleted":  # The first request may have got a 503.
+        await bury(term, name, entry.header, is_repeat=True)
     if only_if(header := term.farm.catalog.header(name)):
         assert entry
         term.farm.lifecycle.scan_deleted(term.farm.catalog.in_memory(header.id) or entry, term.ledger.last_call, token)
@@ -55,13 +58,25 @@ async def delete(term: Term, name: str, token: str, only_if: Callable[[Header], 
         await bury(term, name, entry.header)
 
 
-async def bury(term: Term, name: str, header: Header) -> None:
-    """Before a deletion is answered, so that no rebuilt ledger undoes it. On full stores, the erasure sees to that."""
+async def bury(term: Term, name: str, header: Header, is_repeat: bool = False) -> None:
+    """Before a deletion is answered, so that no rebuilt ledger undoes it. Raises a 503 if no store takes note.
+
+    Full stores do once the erasure has made room. A deletion from another run of the ledger is left to that erasure,
+    which knows whether they took part in it.
+    """
     await term.settle()
     tombstone, hedger = Tombstone(header.id, name, header.deleted_at), Hedger(machine_of=term.stores.members.machine_of)
-    with contextlib.suppress(Problem, TimeoutError):
-        async with asyncio.timeout(RETRY_S):
-            await hedger.ask(term.running_tier(), lambda store: term.stores.bury(store, tombstone), 0, need=2)
+    deadline, stores = time.monotonic() + _BURY_WITHIN_S, term.running_tier()
+    if not header.deleted_at or (header.deleted_at[0] != term.ledger.last_call[0] and is_repeat):
+        return
+    while time.monotonic() < deadline:
+        for need in (2, 1):
+            with contextlib.suppress(Problem, TimeoutError):
+                async with asyncio.timeout(RETRY_S):
+                    await hedger.ask(stores, lambda store: term.stores.bury(store, tombstone), 0, need=need)
+                    return
+        await asyncio.sleep(_BURY_AGAIN_S)
+    raise unavailable(f"No store has taken note of the deletion of {name!r} yet, so a restore could undo it.")
 
 
 class Eraser:

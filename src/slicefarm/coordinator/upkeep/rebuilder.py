@@ -34,6 +34,7 @@ from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.labels import Rebuilt, Tombstone
 from slicefarm.model.records import Header
 from slicefarm.model.segments import is_inner, outer_id
+from slicefarm.model.sidecars import Declaration
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -210,7 +211,7 @@ class _Rebuilder:
             self._progress.lack(item, why)
 
     async def _adopt_among(self, folders: set[str]) -> None:
-        headers, found = await self._term.history.named(folders), dict[str, Found]()
+        headers, found = await self._term.history.named({*folders, *map(outer_id, folders)}), dict[str, Found]()
         ended = {header.id: header for header in headers.values() if header.ended}
         settled = {name: it for name, it in headers.items() if it.phase in ("complete", "deleted")}
         for scan_id in sorted(unknown_among(folders, settled)):
@@ -223,9 +224,19 @@ class _Rebuilder:
         scans = {each: it for each, it in ended.items() if it.is_series}  # An earlier run may have been cut short.
         scans |= {each: it.label.header for each, it in found.items() if not is_inner(each)}
         adopter, running = Adopter(self._term, self._progress, found), self._farm.catalog.open.values()
+        over, reviver = scans.keys() | ended.keys(), Reviver(self._term, self._progress, found)
+        unfinished = {each for each in unknown_among(folders, {}) if outer_id(each) not in over}
+        declared = dict[str, Declaration]()
+        for scan_id in sorted({*map(outer_id, unfinished)} - {it.id for it in headers.values()}):
+            async with self._containing(scan_id):
+                if not self._progress.lacks_part_of(scan_id) and (declaration := await reviver.declaration_of(scan_id)):
+                    declared[scan_id] = declaration
+        scans |= {each: it.header for each, it in declared.items() if not it.header.rerun_of}
         with adopter.halting(scan for scan in running if scan.id in found):  # A backup caught them on their way.
-            for header in sorted(scans.values(), key=lambda it: it.accepted_at or 0):
+            for header in sorted(scans.values(), key=lambda it: it.accepted_at or 0):  # It is the order of lists.
                 async with self._containing(header.id):
+                    if header.id in declared:
+                        await reviver.accept(declared[header.id])
                     if header.id in found:
                         await adopter.adopt(found[header.id])
                     if header.is_series and (series := await self._ended_series(header.id)):
@@ -235,12 +246,11 @@ class _Rebuilder:
                         await adopter.wind_up(series)
         for segment in (each for some in segments.values() for each in some):
             self._progress.left[segment.label.header.id] = "It is part of a series that had not ended, or is not back."
-        over = scans.keys() | ended.keys()
-        await self._revive_among({each for each in unknown_among(folders, {}) if outer_id(each) not in over}, found)
+        await self._revive_among(unfinished, reviver, reruns=declared.keys() - scans.keys())
 
-    async def _revive_among(self, folders: set[str], found: dict[str, Found]) -> None:
-        reviver, by_scan = Reviver(self._term, self._progress, found), defaultdict[str, set[str]](set)
-        for folder in folders:
+    async def _revive_among(self, folders: set[str], reviver: Reviver, reruns: set[str]) -> None:
+        by_scan = defaultdict[str, set[str]](set)
+        for folder in sorted(folders, key=lambda it: outer_id(it) in reruns):  # They need their sources' frames.
             by_scan[outer_id(folder)].add(folder)
         steps: list[Callable[[str, set[str]], Awaitable[None]]] = [reviver.revive, reviver.publish_again]
         if {*self._progress.lacking} <= self._folders:  # Otherwise the archive or a store may have more of any.
@@ -354,5 +364,5 @@ class _Rebuilder:
         if doubt and not (header and header.phase == "complete"):  # No manifest can be fuller than that.
             self._progress.lack(scan_id, doubt)
         elif not header:
-            self._progress.left[scan_id] = "Nothing sound in it names its scan, as when a re-run had not ended."
+            self._progress.left[scan_id] = "Nothing sound in it names its scan, or it is a re-run of one that is gone."
         return fullest

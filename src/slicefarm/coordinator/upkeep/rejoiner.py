@@ -2,6 +2,7 @@
 
 A store leaves only once it is empty. So one that has left, is in the leader's file and holds data is taken back. One
 that holds none may only be waiting to be stopped, and stays out.
+One that answers only where the file has it moves there.
 """
 
 import asyncio
@@ -14,8 +15,9 @@ from slicefarm.model.errors import Problem
 from slicefarm.model.labels import Rebuilt, Tombstone
 from slicefarm.model.messages import HEARTBEAT_S
 from slicefarm.model.nodes import StoreNode
+from slicefarm.net.calls import greet
 
-_STARTS_WITHIN_S = 10.0
+_STARTS_WITHIN_S, _GREETING_S = 10.0, 2.0
 
 
 class Rejoiner:
@@ -41,12 +43,27 @@ class Rejoiner:
                 holders.append(store)
             else:
                 staying_out.append(store.name)
+        if takes_back and (epoch := self._farm.catalog.indexes.epoch).number and not epoch.is_rebuilt:
+            holders += [it for it in config.stores if it.name not in left and await self._has_moved_back(it)]
         if holders:
             await self._take_back(holders)
         for name in staying_out:
             self._progress.left[name] = "It has left, and holds no data. To use it again, run `slicefarm join`."
         for name in sorted(self._farm.fleet.running_outsiders() - {store.name for store in listed}):
             self._progress.lack(name, "It runs and may hold data, but is no member. Run `slicefarm join`, or stop it.")
+
+    async def _has_moved_back(self, listed: StoreNode) -> bool:
+        """To the place in the leader's file, which it had left by the time of the backup."""
+        members = self._farm.fleet.members
+        if not members.has_moved(listed):
+            return False
+        return await self._answers(listed) and not await self._answers(members[listed.name])
+
+    async def _answers(self, store: StoreNode) -> bool:
+        with contextlib.suppress(Problem):
+            await greet(self._term.stores.session, store.url, _GREETING_S)
+            return True
+        return False
 
     async def _folders_on(self, store: StoreNode) -> list[str] | Problem:
         deadline = time.monotonic() + _STARTS_WITHIN_S
@@ -66,7 +83,7 @@ class Rejoiner:
             self._farm.enrolling.joining_requested(Nodes.of(stores, self._farm.config.relays), self._farm.roll_call)
         except Problem as problem:
             for name in names:
-                self._progress.lack(name, f"It has left and holds data, but cannot join. {problem.detail}")
+                self._progress.lack(name, f"It has left or moved, and cannot join. {problem.detail}")
             return
         await self._term.settle()
         self._progress.rejoined = names

@@ -7,13 +7,12 @@ but for those that a reader has seen listed, and those in a series' whole segmen
 import asyncio
 from collections.abc import Collection, Mapping
 
-from msgspec.structs import replace
-
 from slicefarm.blobs.protocol import Listing
 from slicefarm.blobs.sidecars import read_sidecar
 from slicefarm.coordinator.broadcast import Broadcast
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.series.segment import Segment
-from slicefarm.coordinator.core.series.series import Series
+from slicefarm.coordinator.core.series.series import Series, new_scan
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.repair import sound_copies
 from slicefarm.coordinator.core.upkeep.reviving import (
@@ -31,6 +30,7 @@ from slicefarm.coordinator.upkeep.holding import hold_back
 from slicefarm.coordinator.upkeep.publications import publish_again, with_slices
 from slicefarm.model.errors import unavailable
 from slicefarm.model.labels import Rebuilt
+from slicefarm.model.old_formats import upgraded_settings
 from slicefarm.model.record_set import RecordSet
 from slicefarm.model.records import Record, ScanKeys
 from slicefarm.model.scan import name_if_taken
@@ -48,13 +48,15 @@ class Reviver:
         self._adopter, self._broadcast = Adopter(term, progress, found), Broadcast(term.farm.fleet)
         self._readers = asyncio.Semaphore(_READS_AT_ONCE)
 
+    async def declaration_of(self, scan_id: str) -> Declaration | None:
+        return await read_declaration(self._term, scan_id, await self._list(scan_id))
+
     async def revive(self, scan_id: str, folders: Collection[str]) -> None:
         """`folders` are its own and its segments'. It does nothing if neither the ledger nor a sidecar names it."""
-        declaration, left = await read_declaration(self._term, scan_id, await self._list(scan_id)), self._progress.left
-        if not (name := next(iter(await self._term.history.named([scan_id])), None)):
-            if not declaration or declaration.header.rerun_of:
-                return
-            name = await self._accept(declaration)
+        declaration, left = await self.declaration_of(scan_id), self._progress.left
+        name = next(iter(await self._term.history.named([scan_id])), None)
+        if not (name := name or (await self.accept(declaration) if declaration else None)):
+            return
         scan = await self._term.scan(name)
         for folder in folders:
             left.pop(folder, None)
@@ -89,19 +91,42 @@ class Reviver:
                 for folder in with_slices(scan := await self._term.scan_or_series(name), folders):
                     await publish_again(self._term, scan, folder, await self._list(folder))
 
-    async def _accept(self, declaration: Declaration) -> str:
-        """A sender that found its scan gone may have taken the name again. The frames then come back under another."""
-        for name in (declaration.name, name_if_taken(declaration.name, declaration.header.id)):
-            if not await self._term.entry(name):
-                if not await hold_back(self._term, declaration.header.id) or await self._term.entry(name):
-                    raise unavailable(f"{name!r} has changed meanwhile.")
-                self._farm.upkeep.declaration_found(replace(declaration, name=name))
-                await self._term.settle()
-                self._progress.returned += 1
-                if name != declaration.name:
-                    self._progress.renamed[name] = declaration.name
-                return name
-        raise unavailable(f"Other scans have taken the names {declaration.name!r} and {name!r}.")
+    async def accept(self, declaration: Declaration) -> str | None:
+        """Returns its name. A sender that found its scan gone may have taken the old one again.
+
+        A re-run stays out unless its sources are back with their frames.
+        """
+        header, term = declaration.header, self._term
+        if header.rerun_of and not declaration.origin:
+            return None
+        is_taken, settings = await term.entry(declaration.name), upgraded_settings(header, declaration.settings, None)
+        name = name_if_taken(declaration.name, header.id) if is_taken else declaration.name
+        scan = new_scan(name, header, settings, declaration.origin)
+        if scan.origin and not await self._borrow_frames(scan):
+            return None
+        if not (scan.origin or await hold_back(term, header.id)) or await term.entry(name):
+            raise unavailable(f"Another scan has the name {name!r}.")
+        self._farm.upkeep.declaration_found(scan)
+        await term.settle()
+        self._progress.returned += 1
+        if is_taken:
+            self._progress.renamed[name] = declaration.name
+        return name
+
+    async def _borrow_frames(self, rerun: Queued) -> bool:
+        source, lender = await self._term.sources_of(rerun)
+        if not isinstance(source, Queued) or not isinstance(lender, Queued | None):
+            return False
+        for each in filter(None, (source, lender)):
+            if self._progress.lacks_part_of(each.id):
+                raise unavailable(f"It is a re-run, and {each.name!r} is not whole yet.")
+            await self._term.look_for_frames(each)
+        if isinstance(source, Series) and rerun.origin and rerun.origin.asked.incomplete:
+            await self._term.series.learn_all_gaps(source)
+        rerun.borrow_frames(source, lender)
+        if isinstance(rerun, Series) and (length := rerun.borrowed_length) is not None:
+            rerun.end_at(length)
+        return True
 
     async def _catch_up(self, series: Series, declaration: Declaration | None, segments: list[str]) -> None:
         """Its centre, its end and its whole segments. Those with slices come first, so that no worker begins them."""

@@ -133,7 +133,7 @@ def _most_usual(passed: list[tuple[WorkerReport, tuple[Step, ...]]]) -> tuple[St
     alike = sorted((it for it in passed if rank(it) == best), key=lambda it: sum(one.found.seconds for one in it[1]))
     report, steps = alike[len(alike) // 2]
     per_s = report.speed.samples_per_s / report.cores
-    return tuple(replace(it, installed=replace(it.found, samples=round(it.found.seconds * per_s))) for it in steps)
+    return tuple(replace(it, installed=replace(it.found, samples=round(it.found.seconds * per_s, 0))) for it in steps)
 
 
 def _under_way(steps: tuple[Step, ...]) -> Problem:

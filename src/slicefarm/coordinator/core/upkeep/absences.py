@@ -1,5 +1,6 @@
 """Judges which of the frames and slices that an audit did not find are lost, and which only out of reach."""
 
+from collections.abc import Container
 from typing import NamedTuple
 
 from slicefarm.coordinator.core.upkeep.repair import Repairs
@@ -26,6 +27,11 @@ class Absences(NamedTuple):
     def missing(self) -> list[str]:
         """Their holders lack them, so they are looked for in the archive, or recomputed."""
         return self.lost + self.unfound
+
+    def with_some_archived(self, slots: Container[str]) -> "Absences":
+        """The ledger does not know that yet, so they are only out of reach."""
+        lost, archived = ([it for it in self.lost if (it in slots) == wanted] for wanted in (False, True))
+        return Absences(lost, self.unreachable + archived, [it for it in self.unfound if it not in slots])
 
     def with_archive_unread(self) -> "Absences":
         """It may have them. Slices alone can be recomputed without waiting for it."""

@@ -14,7 +14,7 @@ from slicefarm.coordinator.core.health.logbook import Logbook
 from slicefarm.coordinator.core.lifecycle import Lifecycle
 from slicefarm.coordinator.core.notes import Notes
 from slicefarm.coordinator.core.queued import Queued
-from slicefarm.coordinator.core.series.series import Series, new_scan
+from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.core.stored import Stored
 from slicefarm.coordinator.core.upkeep.archiving import require_archive
 from slicefarm.coordinator.core.upkeep.audits import Audits
@@ -28,10 +28,9 @@ from slicefarm.model.config import ClusterConfig
 from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.labels import Tombstone
 from slicefarm.model.moments import LedgerMoment
-from slicefarm.model.old_formats import MIXED, upgraded_settings
+from slicefarm.model.old_formats import MIXED
 from slicefarm.model.records import Header, Record
 from slicefarm.model.report import RowCheck
-from slicefarm.model.sidecars import Declaration
 
 
 @dataclass
@@ -152,10 +151,16 @@ class Upkeep:
         self._catalog.change_header(scan, is_labelled=False)
         self._audits.add(scan.id)
 
-    def declaration_found(self, declaration: Declaration) -> None:
+    def declaration_found(self, scan: Queued) -> None:
         """The ledger had lost that scan, and its name is free. It was admitted once, and so is not judged again."""
-        header = replace(declaration.header, epoch=UNKNOWN_EPOCH)
-        self._catalog.accept(new_scan(declaration.name, header, upgraded_settings(header, declaration.settings, None)))
+        for each in scan.sources:
+            self._catalog.header(each.name)  # It may have been deleted meanwhile.
+        source, lender = (each.name if each else None for each in (scan.source, scan.lender))
+        scan.header = replace(scan.header, epoch=UNKNOWN_EPOCH, rerun_of=source, flats_from=lender)
+        scan.silent_since_s = self._fleet.now_s
+        if scan.origin:  # It has no frames to wake it.
+            scan.header = replace(scan.header, phase="active")
+        self._catalog.accept(scan)
 
     def found_mixed(self, scan: Stored) -> None:
         """A leader up to release 0.10.0 had told the stores so, and the ledger has lost that."""
@@ -169,6 +174,9 @@ class Upkeep:
     def checks_found(self, scan: Queued, checks: Iterable[RowCheck]) -> None:
         for check in checks:
             self._catalog.record_check(scan, check)
+
+    def keeping_begins(self) -> None:
+        self._catalog.writes.append(self._catalog.service.begin())
 
     def all_rebuilt(self) -> None:
         self._catalog.mark_rebuilt()

@@ -89,7 +89,8 @@ class Restoring:
         elif self._mismatches[scan.id] >= _MOST_MISMATCHES:
             hindrance = f"They were made by the engine {scan.header.engine}, and now come out with other bytes. "
             hindrance += f"Re-run {source.name!r}."
-        self._losses.found(scan, lost, unreachable, hindrance)
+        waiting = (self._staffing.lack_of_workers(it) for it in self._standing_in_for(scan.id) if not self._may_run(it))
+        self._losses.found(scan, lost, unreachable, hindrance or next(waiting, None) or "")
         twins: Mapping[Any, Scan] = {scan: scan} if isinstance(scan, Scan) else volumes
         twins = {each: twin for each, twin in twins.items() if each.header.ended}
         if not (rows and source and twins) or hindrance or self._losses.lacks_frames(source.name):
@@ -99,9 +100,14 @@ class Restoring:
             self._strike(stand_in, stand_in.unpublished - _rows_of(stand_in, rows))
         is_kept = all(each.header.phase != "deleted" for each in (scan, *others))
         for original, twin in twins.items():
-            if is_kept and len(self._stand_ins) < SCANS_AT_ONCE and all(each.id != twin.id for each in begun):
+            places = sum(it.home_id == scan.id or self._may_run(it) for it in self._stand_ins.values())
+            if is_kept and places < SCANS_AT_ONCE and all(each.id != twin.id for each in begun):
                 self._start(original, twin, [] if volumes else others, _rows_of(twin, rows))
         return True
+
+    def _may_run(self, stand_in: Scan) -> bool:
+        """One that no worker can run, as after an upgrade of its step, takes no other scan's place."""
+        return not self._staffing.lacks_workers(stand_in)
 
     def took(self, scan: Scan, result: Result) -> bool:
         """Whether this result is a recomputed slice, and so needs nothing else."""

@@ -29,7 +29,9 @@ The native code has a path for such lines, which adds the logarithm of the gain,
 | Measure all noise in front of the map | A lens would have to assume the worst blur, which is about 15% more bytes by reckoning |
 
 **What still differs from a plain scan.** A plain sum applies closing flats and ring removal after it has filled pixels without counts, and after phase retrieval. The seam applies them before.
-Under 100 photons, or with phase retrieval, the two then differ by up to a third of the noise or 2% of the slice. Ring removal may also judge a borderline column otherwise. Neither is wrong, and plain scans keep their bytes.
+With both of those, or with one and phase retrieval, a full turn or under 100 photons, the two differ by up to 0.6 of the noise or 4% of the slice. Plain scans keep their bytes.
+In a half acquisition the plain sum is the one that is off: it levels the beam by a change that is not filled in across bad pixels.
+The property test allows for these. Its first bounds for them were tighter, and failed 11 of 800 cases on new seeds. One of those is not explained: with binning and a ring strength of 2, one row of seed 5336 differs by a fifth of the noise.
 
 **A test leaned on the bug.** The manual's step subtracts a constant from each line, which changes no slice. Its test asked for a change of 1%, and got it from the made-up flats.
 

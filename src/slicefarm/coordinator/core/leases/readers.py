@@ -81,7 +81,7 @@ class Readers:
         return paid
 
     def _can_spare(self, scans: Collection[Queued], seconds: float) -> bool:
-        return all(self._lent_s.get(scan, 0) + seconds < self._spare_s[scan] for scan in scans)
+        return all(self._lent_s.get(scan, 0) + seconds < self._spare_s.get(scan, 0) for scan in scans)
 
     def _borrow(self, scans: Collection[Queued], seconds: float) -> bool:
         if can_spare := self._can_spare(scans, seconds):

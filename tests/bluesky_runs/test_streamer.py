@@ -186,6 +186,27 @@ def test_readings_that_are_retaken_after_a_pause_replace_those_that_were_saved(e
     assert counts_in(client, scan) == [1, 2, 5, 6, 7, 8] and client.status(f"bluesky/{name}").state == "cancelled"
 
 
+def test_a_later_run_borrows_the_flats_that_were_retaken(engine, client):
+    camera, name = Counter("camera", 900), uuid.uuid4().hex
+    engine.subscribe(streamer := Streamer(client, "bluesky", "camera", angles_deg=SIX["angles_deg"], center=15.5))
+
+    @bpp.run_decorator(md={"slicefarm": {"name": name, "flats": 1}})
+    def plan():
+        yield from bps.trigger_and_read([camera], name="flat")
+        yield from bps.pause()
+        for _ in range(6):
+            yield from bps.trigger_and_read([camera])
+
+    with pytest.raises(RunEngineInterrupted):
+        engine(plan())
+    while not (found := client.scans("bluesky", name).scans) or not found[0].saved_frames:
+        time.sleep(0.05)
+    engine.resume()
+    engine(bp.count([camera], 6), slicefarm={"flats_from": f"bluesky/{name}"})
+    scan = streamer.wait().name
+    assert client.frame(scan, "flats", 0, client.recipe(scan).settings)[0, 0] == 901
+
+
 @pytest.mark.parametrize("call", ["open", "put_frame"])
 @pytest.mark.parametrize(
     "problem", [unavailable("Away."), Problem(429, "full", "Full.", {"retry_after_s": 0.1, "waiting_may_help": True})]

@@ -14,3 +14,6 @@ A model that tested these fixes found two more, which 0.11.0 has too.
 - A fly scan that is flown again has the first flight's uncollected frames in front, and Bluesky's documents number them as the new one's. Only the surplus shows it, so the last projection now waits for the run's end, and the scan is cancelled if there is one.
   Dropping as many from the front would be a guess, since spare triggers give a surplus too. `test_a_fly_scan_with_more_frames_than_were_planned_does_not_complete` shows it.
 - Counts over 32,767 in int16 were saved as negative. They are now judged by the files' rule. `test_counts_that_have_wrapped_in_a_signed_type_are_saved_as_they_were_taken` shows it.
+
+It also found a fault of the fix for retakes: a later run's `flats_from` named the discarded take, and got its spoilt flats. A run now borrows from the last take of an earlier one, once that is sent.
+`test_a_later_run_borrows_the_flats_that_were_retaken` shows it.

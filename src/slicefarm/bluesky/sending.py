@@ -20,7 +20,7 @@ from slicefarm.bluesky.pairing import Exposure, Pairing
 from slicefarm.bluesky.reader import Reader
 from slicefarm.bluesky.runs import Document, InFile, Reading, Resource, Run
 from slicefarm.bluesky.shelf import Shelf
-from slicefarm.bluesky.target import Target, is_exiting
+from slicefarm.bluesky.target import REUSE, Target, is_exiting
 from slicefarm.client import Client
 from slicefarm.model.errors import Problem, invalid, unavailable
 from slicefarm.model.scan import MAX_NAME_LENGTH, scan_name
@@ -49,6 +49,7 @@ class Sending:
         asked: Mapping[str, Any],
         planned: Sequence[float],
         history: History,
+        earlier: Sequence["Sending"],
     ) -> None:
         self._client, self._group, self._acquisition, self._run = client, group, acquisition, run
         self._asked, self._planned = dict(asked), () if "angles_deg" in asked else planned
@@ -56,7 +57,12 @@ class Sending:
         self._heard = queue.SimpleQueue[Reading | None]()
         """None stands for the run's end."""
         self._jobs = queue.Queue[Callable[[], None] | None](_SENDERS)
-        self._history, self._runs_before = history, sys.maxsize
+        lenders = [asked.get(key) for key in REUSE]
+        self._lenders = {one._name: one for one in earlier if one._name in lenders and one._runs_before < sys.maxsize}
+        """Runs that have stopped. Their scans may get other names."""
+        self._name: str = f"{group}/{asked['name']}"
+        self._history = history
+        self._runs_before: int = sys.maxsize
         self._rivals: dict[Resource, list[Heard]] = {}
         """The runs that started between this one's end and the first sight of each file."""
         self._last_put: Callable[[], None] | None = None
@@ -262,6 +268,10 @@ class Sending:
         scan = scan_name(self._group, name if self._take == 1 else name[: MAX_NAME_LENGTH - len(take)] + take)
         if self._take > 1:
             log.warning("Run %s goes on as %s, since saved frames were retaken.", self._acquisition, scan)
+        for key in REUSE:
+            if lender := self._lenders.get(self._asked.get(key, "")):
+                lender._is_over.wait()
+                self._asked[key] = lender._target.scan if lender._target else lender._name
         self._target = target = Target(self._client, scan, self._acquisition)
         target.open(self._asked, frame)
         self._is_open = True

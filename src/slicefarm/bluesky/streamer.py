@@ -89,5 +89,7 @@ class Streamer:
         # One run may have other Streamers, which take other frames or angles from it.
         source = digest_of(repr((self._detector, self._angle, sorted(self._streams.items()))).encode())
         run = Run(self._detector, self._angle, self._streams)
-        sending = Sending(self._client, self._group, f"{uid}/{source[:8]}", run, asked, planned or (), self._history)
+        earlier = [one for one in self._sendings.values() if isinstance(one, Sending)]
+        acquisition = f"{uid}/{source[:8]}"
+        sending = Sending(self._client, self._group, acquisition, run, asked, planned or (), self._history, earlier)
         self._sendings[uid] = self._running[uid] = sending

@@ -23,8 +23,8 @@ from slicefarm.sources.files.pixels import are_unsigned, convert
 log = logging.getLogger(__name__)
 
 T = TypeVar("T")
-_REUSE = "center_from", "flats_from", "darks_from"
-KNOWN = {"name", *_REUSE, *ScanSettings.__struct_fields__} - {"rows", "columns", "measured_angles"}
+REUSE = "center_from", "flats_from", "darks_from"
+KNOWN = {"name", *REUSE, *ScanSettings.__struct_fields__} - {"rows", "columns", "measured_angles"}
 _PAUSE_S, _LONGEST_PAUSE_S = 0.2, 5.0
 
 
@@ -43,9 +43,9 @@ class Target:
     def open(self, asked: Mapping[str, Any], frame: np.ndarray) -> None:
         """Only a frame shows their shape and type for sure."""
         require_known(asked, KNOWN | {"measured_angles"}, "The run's 'slicefarm'")
-        self._reuse = reuse = Reuse(**{name: asked.get(name) for name in _REUSE})
+        self._reuse = reuse = Reuse(**{name: asked.get(name) for name in REUSE})
         dtype = frame.dtype.name if frame.dtype.name in get_args(PixelType) else "float32"
-        own = {"dtype": dtype} | {name: value for name, value in asked.items() if name not in ("name", *_REUSE)}
+        own = {"dtype": dtype} | {name: value for name, value in asked.items() if name not in ("name", *REUSE)}
         own |= {"rows": frame.shape[0], "columns": frame.shape[1]}
         own |= {"flats": 1} if reuse.flats_from else {}  # Until the lender's take their place.
         self._sender = self._client.run(_apart)

@@ -179,6 +179,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [convoy-mixes-answers](clients/convoy-mixes-answers.md): Frames that were handled together got each other's answers
 - [cut-off-home](clients/cut-off-home.md): A store that could not serve viewers kept getting them
 - [distant-sender-starves-others](clients/distant-sender-starves-others.md): A distant or impatient sender kept a later group out of idle stores
+- [dry-runs-urls-mix-a-scan](clients/dry-runs-urls-mix-a-scan.md): A dry run's URLs let a second acquisition into a scan
 - [expired-certificate-passes-as-safe](clients/expired-certificate-passes-as-safe.md): A store whose certificate had expired passed as a spare
 - [expired-leader-keeps-the-lead](clients/expired-leader-keeps-the-lead.md): A leader whose certificate had expired stopped every client
 - [export-deletes-users-files](clients/export-deletes-users-files.md): A resumed export deleted the user's own files

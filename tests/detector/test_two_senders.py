@@ -180,9 +180,20 @@ def test_a_sender_that_names_nothing_may_repeat_its_requests(farm):
     farm.check(scan)
 
 
-def test_frames_at_a_dry_runs_urls_are_taken_and_bind_nothing(farm):
+def test_a_dry_runs_urls_let_no_second_acquisition_in(farm):
+    early = ingest_of(farm, scan := random_scan(), "?dry_run=true")
+    farm.open(scan)
+    farm.send(scan, scan.slots[:-1])
+    for urls in early, ingest_of(farm, scan, "?dry_run=true"):
+        assert problem_code(offer(farm, scan, urls, *scan.slots[-1], take=1), 409) == "conflict"
+    own = ingest_of(farm, scan, "?dry_run=true", acquisition=ACQUISITION)
+    assert offer(farm, scan, own, *scan.slots[-1]).status_code == 201
+    farm.check(scan)
+
+
+def test_frames_at_a_stores_bare_address_are_taken_and_bind_nothing(farm):
     farm.open(scan := random_scan())
-    bare = ingest_of(farm, scan, "?dry_run=true", acquisition="another")
+    bare = [url.partition("/acquisitions/")[0] for url in ingest_of(farm, scan)]
     assert offer(farm, scan, bare, *scan.slots[0]).status_code == 201
     assert farm.status(scan)["acquisition"] is None
     farm.send(scan, scan.slots[1:-1])

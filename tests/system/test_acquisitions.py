@@ -83,7 +83,7 @@ def test_no_other_acquisition_can_bind_a_scan_between_a_restore_and_the_rebuild(
         farm.send(scan, scan.slots[:9])
     lose_ledger(folder, backup)
     with running(folder, coordinators=1) as farm:
-        bare = ingest_of(farm, scan, "?dry_run=true")
+        bare = [url.partition("/acquisitions/")[0] for url in ingest_of(farm, scan, "?dry_run=true")]
         urls = [url + others[0][others[0].index("/acquisitions/") :] for url in bare]
         for url in (urls[0], bare[1]):
             reply = farm.http.put(f"{url}{scan_path(scan.name)}/flats/0", scan.frames["flats"][1].tobytes())

@@ -116,6 +116,7 @@ def test_a_reruns_recipe_passes_on_a_given_centre_by_either_way_also_without_its
     assert made(rocks[1], "--like", f"{group}/tuned").tobytes() == wanted
     assert made(rocks[1], "--settings", tmp_path / "tuned.npy.json").tobytes() == wanted
     assert "frames were those of" in refusal("export", f"{group}/tuned", tmp_path / "frames.h5", "--frames")
+    assert "frames were those of" in refusal("rerun", f"{group}/tuned", "again")
 
 
 def test_any_later_word_on_the_centre_or_the_flats_overrides_another_scans(rocks, group, tmp_path):

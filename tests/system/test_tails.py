@@ -18,7 +18,7 @@ def test_a_dry_run_gets_the_answer_of_the_real_request_and_creates_nothing(farm)
     scan = random_scan()
     path = scan_path(scan.name)
     dry = farm.ask("PUT", f"{path}?dry_run=true", json=scan.settings)
-    assert (dry.status_code, dry.json().keys()) == (201, {"ingest", "expected_tail_s"})
+    assert (dry.status_code, dry.json().keys()) == (201, {"ingest", "expected_tail_s", "acquisition"})
     assert problem_code(farm.ask("PUT", f"{path}?dry_run=perhaps", json=scan.settings), 422) == "invalid"
     with Client.from_file(farm.file) as client:
         settings = msgspec.convert(scan.settings, ScanSettings)

@@ -1,7 +1,7 @@
 """Finding the scans that a re-run's recipe names."""
 
 from slicefarm.client.scans import Scans
-from slicefarm.model.errors import Problem
+from slicefarm.model.errors import Problem, deleted_original
 from slicefarm.model.scan import name_if_taken
 
 
@@ -14,7 +14,7 @@ async def name_now(client: Scans, name: str, scan_id: str) -> str:
         if problem.code != "deleted":
             raise
         if not await _exists(client, name_if_taken(name, scan_id)):
-            raise Problem(410, "deleted", f"This re-run's frames were those of {name!r}, which was deleted.") from None
+            raise deleted_original(name) from None
     return name_if_taken(name, scan_id)
 
 

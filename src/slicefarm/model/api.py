@@ -32,7 +32,7 @@ class Accepted(msgspec.Struct, frozen=True, omit_defaults=True):
     preferred: int | None = None
     """So many of the first URLs are enough for its rate. The others stand in when those fail."""
     acquisition: str | None = None
-    """The one that the URLs name. None in a dry run, and for a scan that takes any sender's frames."""
+    """The one that the URLs name. None for a scan that takes any sender's frames."""
 
 
 class Finish(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

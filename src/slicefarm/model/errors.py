@@ -33,3 +33,7 @@ def unknown_scan(name: str) -> Problem:
 
 def deleted_scan(name: str) -> Problem:
     return Problem(410, "deleted", f"Scan {name!r} was deleted, and its name cannot be used again.")
+
+
+def deleted_original(name: str) -> Problem:
+    return Problem(410, "deleted", f"This re-run's frames were those of {name!r}, which was deleted.")

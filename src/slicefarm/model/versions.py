@@ -48,6 +48,7 @@ SUMMONSES = 8
 CORRECTIONS = 8
 ACCOUNTS = 8
 CODE_OF_STEPS = 9
+BOUND_DRY_RUNS = 9
 
 
 class NodeVersion(msgspec.Struct, frozen=True):

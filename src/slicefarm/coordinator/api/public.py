@@ -31,6 +31,7 @@ from slicefarm.coordinator.core.health.overview import cluster_status
 from slicefarm.coordinator.core.health.verdict import judge
 from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.reruns import keeps_center
+from slicefarm.coordinator.core.scan import Scan
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.coordinator.term import STATUS_LAG_S, Term
 from slicefarm.coordinator.upkeep.archive_claim import begin_archive
@@ -41,16 +42,16 @@ from slicefarm.coordinator.upkeep.rebuilder import catch_up, catch_up_to_send, r
 from slicefarm.model import processing
 from slicefarm.model.acquisitions import Opening, prefix_of
 from slicefarm.model.api import Publications, ScanStatus
-from slicefarm.model.errors import Problem, invalid, unavailable, unknown_scan
+from slicefarm.model.errors import Problem, deleted_original, invalid, unavailable, unknown_scan
 from slicefarm.model.health import Retirement
 from slicefarm.model.old_formats import (
     has_stale_summary,
 )
-from slicefarm.model.recipe import Rerun
+from slicefarm.model.recipe import Origin, Rerun
 from slicefarm.model.scan import ScanSettings, scan_name
 from slicefarm.model.steps import Step
 from slicefarm.model.summaries import is_shortened, unpack_gaps
-from slicefarm.model.versions import ACCOUNTS, ACQUISITIONS, CORRECTIONS, PARTS_OF_SERIES
+from slicefarm.model.versions import ACCOUNTS, ACQUISITIONS, BOUND_DRY_RUNS, CORRECTIONS, PARTS_OF_SERIES
 from slicefarm.net.calls import handshake_of
 from slicefarm.net.server import (
     GROUP,
@@ -135,7 +136,9 @@ async def _open_scan(
     if entry and new and not dry_run:
         await declare_soon(term, await term.scan_or_series(name))
     accepted = farm.placing.ingest(farm.catalog.in_memory(entry.header.id) if entry else None)
-    if entry and entry.header.binds and not dry_run:
+    # Senders of 0.10.0 renew their URLs by dry runs, and would change their acquisition each time.
+    may_bind = not dry_run or handshake_of(term.stores.session).version >= BOUND_DRY_RUNS
+    if may_bind and (not entry or entry.header.binds):
         acquisition = acquisition or secrets.token_hex(16)
         urls = [url + prefix_of(acquisition) for url in accepted.ingest]
         accepted = replace(accepted, ingest=urls, acquisition=acquisition)
@@ -160,7 +163,7 @@ async def _open_rerun(term: Term, request: web.Request, name: str, asked: Rerun)
     centered = source if source.origin and keeps_center(source, asked) else None
     asked, source_id = (origin.then(asked), origin.scan_id) if (origin := source.origin) else (asked, source.id)
     if not await term.entry(name):  # A repeat needs neither the original nor the lender, which may be deleted by now.
-        source = await term.scan_or_series(await term.name_of(origin.scan, origin.scan_id)) if origin else source
+        source = await _original_of(term, origin) if origin else source
         if (
             origin
             and origin.lender
@@ -178,6 +181,13 @@ async def _open_rerun(term: Term, request: web.Request, name: str, asked: Rerun)
         await declare_at_once(term, scan)
     (status,) = await term.with_sources(await term.status(name))
     return json_response(status, 201 if new else 200)
+
+
+async def _original_of(term: Term, origin: Origin) -> Scan | Series:
+    try:
+        return await term.scan_or_series(await term.name_of(origin.scan, origin.scan_id))
+    except Problem as problem:
+        raise deleted_original(origin.scan) if problem.code == "deleted" else problem from None
 
 
 async def _accept_rerun(

@@ -4,7 +4,7 @@ import pytest
 
 from slicefarm.model.errors import Problem
 from slicefarm.model.steps import Installed, Step, engine_with, with_found
-from tests.coordinator.stage import ENGINE, Stage, settings
+from tests.coordinator.stage import ENGINE, Stage, settings, worker_report
 
 ASKED = settings(steps=["smooth:width=2"])
 
@@ -156,6 +156,16 @@ def test_lost_slices_of_a_step_that_no_worker_has_any_more_give_up_their_place_a
     stage.wait(0.2)
     assert not stage.farm.restoring.audited(scan, scan, ["slices/3"], []) and not stage.farm.catalog.restoring
     assert "no worker has the scan's steps as they were" in str(stage.farm.statuses.of(scan).warnings)
+
+
+def test_a_worker_that_has_yet_to_try_an_accepted_scan_s_steps_is_told_its_place():
+    first = (stage := Stage()).accept("g/first", settings())
+    answer(stage, found(), found())
+    stage.save(stage.accept("g/a", ASKED))
+    later = stage.accept("g/later", settings(deadline_s=86_400))
+    stage.wait(0.2)
+    report = worker_report("w9", trials=[], cursors={first.id: ("", 0), later.id: ("", 0)})
+    assert stage.farm._trials.orders_for(report)[0].ahead_of == {later.id}
 
 
 @pytest.mark.parametrize("published", [0, 1])

@@ -11,9 +11,11 @@ from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.leases.leasing import Leasing
 from slicefarm.coordinator.core.leases.staffing import GRACE_S
+from slicefarm.coordinator.core.queued import Queued
 from slicefarm.model.errors import Problem, invalid
 from slicefarm.model.messages.workers import WorkerReport
 from slicefarm.model.scan import ScanSettings
+from slicefarm.model.segments import outer_id
 from slicefarm.model.steps import Sizes, Step, Trial, engine_with, with_found
 
 UNDER_WAY = "trying_steps"
@@ -51,6 +53,8 @@ class Trials:
     _count: int = 0
     _orders: list[Trial] = field(default_factory=list)
     """Those of accepted scans are for workers that join, and keep the others' answers alive."""
+    _places: dict[str, int] = field(default_factory=dict)
+    """In the queue: by the id of each scan, and of the trial of each that has steps."""
     keeps_code: bool = True
     """Whether new scans are tied to their steps' files."""
 
@@ -62,7 +66,11 @@ class Trials:
             if now_s > asked.ends_s:
                 del self._asked[key]
         scans = (*self._catalog.active(), *self._catalog.restoring.values())
-        running = {scan.header.engine: scan for scan in scans if scan.declared.own_steps}
+        running = dict[str, Queued]()
+        for scan in (scan for scan in scans if scan.declared.own_steps):
+            running.setdefault(scan.header.engine, scan)
+        self._places = {scan.id: scan.header.order for scan in scans} if running else {}
+        self._places |= {engine: scan.header.order for engine, scan in running.items()}
         self._orders = [
             Trial(engine, (steps := scan.declared.own_steps), steps[0].found.sizes, scan.group)
             for engine, scan in running.items()
@@ -75,7 +83,14 @@ class Trials:
             return self._orders
         known = {*report.trials, *report.other_engines}
         new = [trial.id for trial in self._orders if trial.id not in known][:_MOST_NEW_IN_ORDERS]
-        return [it if it.id in new else replace(it, steps=()) for it in self._orders if it.id in known or it.id in new]
+        told = [it if it.id in new else replace(it, steps=()) for it in self._orders if it.id in known or it.id in new]
+        return [self._placed(trial, report) for trial in told]
+
+    def _placed(self, trial: Trial, report: WorkerReport) -> Trial:
+        if (place := self._places.get(trial.id)) is None or trial.id in report.tried or report.runs(trial.id):
+            return trial
+        later = (it for it in report.cursors if self._places.get(outer_id(it), math.inf) > place)
+        return replace(trial, ahead_of=frozenset(later))
 
     def with_tried_steps(self, settings: ScanSettings, group: str) -> ScanSettings:
         """Raises `UNDER_WAY` until the workers have answered."""

@@ -31,7 +31,8 @@ The native code has a path for such lines, which adds the logarithm of the gain,
 **What still differs from a plain scan.** A plain sum applies closing flats and ring removal after it has filled pixels without counts, and after phase retrieval. The seam applies them before.
 With both of those, or with one and phase retrieval, a full turn or under 100 photons, the two differ by up to 0.6 of the noise or 4% of the slice. Plain scans keep their bytes.
 In a half acquisition the plain sum is the one that is off: it levels the beam by a change that is not filled in across bad pixels.
-The property test allows for these. Its first bounds for them were tighter, and failed 11 of 800 cases on new seeds. One of those is not explained: with binning and a ring strength of 2, one row of seed 5336 differs by a fifth of the noise.
+The property test allows for these. Its first bounds for them were tighter, and failed 11 of 800 cases on new seeds. With a ring strength over 1, a plain sum also gives a bad projection's stand-ins the last part's factors.
+Seed 5247 still fails: a half acquisition with closing flats and over half its pixels bad differs by 8%.
 
 **A test leaned on the bug.** The manual's step subtracts a constant from each line, which changes no slice. Its test asked for a change of 1%, and got it from the made-up flats.
 

@@ -75,6 +75,7 @@ def test_a_correction_that_changes_nothing_gives_the_plain_slice(threads, seed):
     noise = rms(scan.volume(threads, **recipe) - plain)
     allowed = np.maximum(noise / 20, 1e-4 * rms(plain)) + 1e-12
     factors = ("closing_flats" in recipe) + bool(recipe.keys() & {"remove_rings", "ring_strength"})
+    factors += "ring_strength" in recipe and any(one.left_out for one in of_plain)  # Stand-ins get the last factors.
     if factors and factors + (made.counts < 100) + ("paganin" in recipe) + scan.settings.is_full_turn > 1:
         # A plain sum applies those after it has filled pixels and after the filter. So it sees other stripes and
         # another drift, and leaves their trace in rows that measured nothing.

@@ -13,7 +13,7 @@ from slicefarm.coordinator.core.reruns import keeps_center, plan_rerun
 from slicefarm.coordinator.core.scan import Scan
 from slicefarm.model.blanks import blank_digest, skipping_blanks
 from slicefarm.model.errors import Problem
-from slicefarm.model.exposures import exposure_note, exposure_share
+from slicefarm.model.exposures import exposure_note, exposure_share, lent_flats_note
 from slicefarm.model.flips import FLIPPED_BACK
 from slicefarm.model.old_formats import upgraded_settings
 from slicefarm.model.recipe import CHECK_THE_CENTER, CenterSearch, Flaws, LeftOut, Recipe, Rerun, Sweep
@@ -189,6 +189,19 @@ def test_a_rerun_keeps_the_exposure_of_its_flats_unless_it_takes_unlike_ones():
     for lender, share in (None, 1 / 3), (alike, 1 / 3), (LENDERS["g/3"], 1):
         asked = Rerun(beam_hardening=(1, 0.3), flats_from=lender and lender.name)
         assert exposure_share(plan_rerun(source, asked, lender=lender)[0].notes) == pytest.approx(share)
+
+
+@pytest.mark.parametrize(
+    ("own", "share"),
+    [((), 1 / 3), ((exposure_note(1, 0.6),), 2), ((lent_flats_note(0.3),), 1), ((lent_flats_note(0.15),), 0.5)],
+)
+def test_lent_flats_bring_their_exposure(own, share):
+    source, lender = (
+        saved("g/a", replace(TURN, notes=own)),
+        saved("g/b", replace(TURN, notes=(exposure_note(0.3, 0.1),))),
+    )
+    settings, _ = plan_rerun(source, Rerun(flats_from="g/b"), lender=lender)
+    assert exposure_share(settings.notes) == pytest.approx(share) and not set(own) & set(settings.notes)
 
 
 def test_the_frames_that_an_incomplete_rerun_left_out_have_the_originals_numbers(monkeypatch):

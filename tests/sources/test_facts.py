@@ -8,7 +8,7 @@ import pytest
 import tifffile
 
 from slicefarm.model.errors import Problem
-from slicefarm.model.exposures import exposure_share
+from slicefarm.model.exposures import exposure_note, exposure_share, with_lent_flats
 from slicefarm.sources.dxchange import write_dxchange
 from slicefarm.sources.files import Choices, open_scan
 from slicefarm.sources.files.comparison import differences
@@ -446,3 +446,20 @@ def test_tomoscan_s_flats_may_have_an_exposure_of_their_own(h5, choice, share):
         file["process/acquisition/flat_fields/flat_exposure_time"] = [0.025]
         file["process/acquisition/flat_fields/different_flat_exposure"] = np.array([choice])
     assert exposure_share(Read(h5).settings.notes) == share
+
+
+def test_an_export_s_note_on_exposures_goes_with_its_flats(h5):
+    def with_flats_of(path, flats_s):
+        with h5py.File(dxchange(path), "r+") as file:
+            file["measurement/instrument/detector/exposure_time"] = [0.1]
+            file["process/acquisition/flat_fields/flat_exposure_time"] = [flats_s]
+            file["process/acquisition/flat_fields/different_flat_exposure"] = np.array([b"Different"])
+        return path
+
+    with open_scan(with_flats_of(h5, 0.025), Choices()) as scan:
+        write_dxchange(scan, export := h5.with_name("export.h5"))
+    others = [{"flats": str(with_flats_of(h5.with_name(f"{k}.h5"), flats_s))} for k, flats_s in enumerate([0.1, 0.2])]
+    for choices, share in zip([{}, {"flat_value": 900}, *others], [4, 1, 1, 0.5], strict=True):
+        assert exposure_share(Read(export, **choices).settings.notes) == share
+    lent = Read(h5, reused=frozenset({"flats"}), beam_hardening=(1, 0.3)).settings.notes
+    assert exposure_share(with_lent_flats(lent, [exposure_note(0.2, 7)])) == 0.5

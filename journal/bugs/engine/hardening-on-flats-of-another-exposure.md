@@ -12,6 +12,10 @@ A model testing public file formats from outside gave tomoscan's flats three tim
 | A new field of the settings | Clients and nodes of 0.11.0 refuse unknown fields, so they could no longer read plain scans of such files |
 | Fold the constant into the coefficients | A recipe that is passed on would fold it in twice |
 
-**Limit.** A scan with another scan's flats does not know their exposure, unless it is a re-run and both scans note the same share. Nor does a file that records none.
+**What the first fix missed.** A model that tested it from outside found three cases, each with an error of 0.53.
+Lent flats came without their exposure, and exported frames kept the note when other flats replaced theirs, which was a regression. Whatever replaces the flats now rewrites the note.
+And a followed file whose exposures were filled in at its close ended with other slices than the file's. It is now cancelled, like any that ends with other settings.
+
+**Limit.** Equal exposures leave no note, so a lender or an export with those cannot say what they were.
 
 **Tests.** `test_beam_hardening_allows_for_flats_of_another_exposure`, and those of the notes in `tests/sources/test_facts.py` and `tests/bridges/test_plan.py`.

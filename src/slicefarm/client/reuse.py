@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from slicefarm.client.asynchronous import AsyncClient
 from slicefarm.model.errors import invalid
+from slicefarm.model.exposures import with_lent_flats
 from slicefarm.model.flips import LEFT_TO_RIGHT, require_same_flips
 from slicefarm.model.recipe import Recipe, lent_note, without_center_doubts
 from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings
@@ -48,7 +49,10 @@ class Reuse:
             notes += earlier.center_doubts
             own = replace(own, notes=without_center_doubts(own.notes))
         for kind, lender in self.lenders.items():
-            changes |= _lender_settings(lender, await client.recipe(self.holder(lender)), own, kind).lending(kind)
+            theirs = _lender_settings(lender, await client.recipe(self.holder(lender)), own, kind)
+            changes |= theirs.lending(kind)
+            if kind == "flats":
+                own = replace(own, notes=with_lent_flats(own.notes, theirs.notes)[:MAX_NOTES])
             notes.append(f"{lent_note(kind)}{lender}.")
         return replace(own, notes=(*notes, *own.notes)[:MAX_NOTES], **changes)
 

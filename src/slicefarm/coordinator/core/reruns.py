@@ -11,7 +11,7 @@ from slicefarm.coordinator.core.queued import Queued
 from slicefarm.coordinator.core.series.series import Series
 from slicefarm.model.blanks import as_chosen, skipping_blanks
 from slicefarm.model.errors import Problem, invalid
-from slicefarm.model.exposures import OTHER_EXPOSURE, exposure_share
+from slicefarm.model.exposures import with_lent_flats
 from slicefarm.model.flips import require_same_flips
 from slicefarm.model.incomplete import doing_without, noting, series_without
 from slicefarm.model.measured import as_measured
@@ -29,7 +29,7 @@ from slicefarm.model.recipe import (
     lent_note,
     without_center_doubts,
 )
-from slicefarm.model.scan import FrameKind, ScanSettings, slot
+from slicefarm.model.scan import MAX_NOTES, FrameKind, ScanSettings, slot
 from slicefarm.model.sectors import assumed_center
 from slicefarm.model.selection import turns
 from slicefarm.model.wedges import arc_deg
@@ -250,8 +250,8 @@ def _with_references_of(lender: Queued, source: Queued, own: ScanSettings) -> tu
         )
     fields = theirs.lending("flats") | theirs.lending("darks")
     replaced = lent_note("flats"), lent_note("darks"), *[_NO_DARKS] * bool(theirs.darks)
-    replaced += (OTHER_EXPOSURE,) * (exposure_share(own.notes) != exposure_share(theirs.notes))
-    fields["notes"] = tuple(note for note in own.notes if not note.startswith(replaced))
+    kept = [note for note in own.notes if not note.startswith(replaced)]
+    fields["notes"] = with_lent_flats(kept, theirs.notes)[:MAX_NOTES]
     settings = noting(replace(own, **fields), f"This re-run takes its flats and darks from {lender.name}.")
     if own.darks and not theirs.darks:
         settings = noting(settings, f"{_NO_DARKS} the dark level is taken as zero.")

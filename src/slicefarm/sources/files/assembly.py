@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from slicefarm.model.blanks import skipping_blanks
 from slicefarm.model.errors import Problem, invalid
+from slicefarm.model.exposures import lent_flats_note, with_other_flats
 from slicefarm.model.flips import STORED_UPRIGHT, flipped_sides, upright
 from slicefarm.model.helix import NAME as HELICAL
 from slicefarm.model.metadata import ScanMetadata, joined
@@ -127,6 +128,10 @@ def assemble(
     frames["darks"], unmarked = corrections.masked(frames["darks"], dtype)
 
     own_notes = own.notes if choices.center is None else without_center_doubts(own.notes)
+    if "flats" in borrowed or choices.flat_value is not None:
+        own_notes = with_other_flats(own_notes, corrections.exposure_s("flats"))
+    elif "flats" in choices.reused and (choices.beam_hardening or choices.steps):
+        contents.notes.extend(map(lent_flats_note, filter(None, [corrections.exposure_s("projections")])))
     settings = ScanSettings(
         rows=first.frame_shape[0],
         columns=first.frame_shape[1],

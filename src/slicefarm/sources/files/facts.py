@@ -162,6 +162,10 @@ class Corrections:
         """The stored count that means none, and what says so. With darks, an offset and a factor cancel out."""
         return (-self._scaling.offset, self._scaling.name) if self._scaling and self._scaling.offset else None
 
+    def exposure_s(self, kind: FrameKind) -> float:
+        """0 if none is recorded."""
+        return float(np.median([one.exposure_s for one in self._facts[kind] if one.exposure_s] or [0]))
+
     def darks_by_exposure(self, flats_have_theirs: bool) -> tuple[list[int], list[int]]:
         """The darks that the projections must do without, and those of them that the flats need."""
         times = {kind: [one.exposure_s for one in some if one.exposure_s] for kind, some in self._facts.items()}
@@ -170,7 +174,7 @@ class Corrections:
         for kind in "projections", "flats":
             if times[kind] and not _are_close(low := min(times[kind]), high := max(times[kind])):
                 self._notes.append(f"The {kind} have exposures from {low:g} to {high:g} s, which are not evened out.")
-        own_s, flats_s = (float(np.median(times[kind] or times["projections"])) for kind in ("projections", "flats"))
+        own_s, flats_s = self.exposure_s("projections"), self.exposure_s("flats") or self.exposure_s("projections")
         if not _are_close(flats_s, own_s):
             self._notes.append(exposure_note(flats_s, own_s))
         own = of_flats = self._nearest_darks("projections", own_s)

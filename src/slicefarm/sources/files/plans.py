@@ -58,7 +58,8 @@ def unlike(planned: ScanSettings, found: ScanSettings, jitters: Mapping[str, flo
         was, has = _in_effect(planned, name), _in_effect(found, name)
         if name not in apart and was != has:
             words[name] = f"other {name}" if name == "shifts_px" else f"{name} {has} in place of {was}"
-    if (found.beam_hardening or found.steps) and exposure_share(planned.notes) != exposure_share(found.notes):
+    is_bent = (found.beam_hardening or found.steps) and planned.flats and found.flats  # Lent flats have not come yet.
+    if is_bent and exposure_share(planned.notes) != exposure_share(found.notes):
         words["notes"] = "another exposure of the flats"
     then, now = planned.metadata or {}, found.metadata or {}
     for key in sorted((then.keys() | now.keys()) - {SOURCE_FILE}) if then else ():  # 0.8.0 recorded none.

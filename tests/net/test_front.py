@@ -7,6 +7,7 @@ import itertools
 import os
 import socket
 import time
+from email.utils import parsedate_to_datetime
 from unittest.mock import Mock, patch
 
 import pytest
@@ -23,7 +24,7 @@ from slicefarm.net.keys import server_keys
 from slicefarm.net.loops import run_together
 from slicefarm.net.openssl import answering
 from slicefarm.net.pool import Answer, Pool
-from slicefarm.net.server import CALLER_LEFT, checks
+from slicefarm.net.server import BODY, CALLER_LEFT, checks, read_json
 from slicefarm.net.tasks import all_of
 from slicefarm.net.tls import trusting
 
@@ -340,3 +341,22 @@ async def test_pipelined_requests_give_others_a_turn_each(server, connections):
 async def test_a_length_may_have_any_number_of_leading_zeros(server):
     answer = await server.raw(b"PUT /echo/a HTTP/1.1\r\nContent-Length: " + b"0" * 5000 + b"1\r\n\r\nb")
     assert answer.endswith(b"\r\n\r\nab")
+
+
+async def test_answers_have_a_date_and_a_405_says_what_is_allowed(server):
+    head = (await server.raw(b"POST /echo/a HTTP/1.1\r\nConnection: close\r\n\r\n")).decode().partition("\r\n\r\n")[0]
+    status, *lines = head.split("\r\n")
+    fields = dict(line.split(": ", 1) for line in lines)
+    assert (status, fields["Allow"]) == ("HTTP/1.1 405 Method Not Allowed", "PUT")
+    assert abs(parsedate_to_datetime(fields["Date"]).timestamp() - time.time()) < 600
+
+
+async def test_a_caller_of_http_1_0_gets_no_interim_answer(server):
+    answer = await server.raw(b"PUT /echo/a HTTP/1.0\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\nb")
+    assert answer.startswith(b"HTTP/1.1 200 OK\r\n") and answer.endswith(b"ab")
+
+
+async def test_json_that_is_nested_too_deeply_is_refused_for_good():
+    with pytest.raises(Problem, match="nested too deeply") as caught:
+        await read_json({BODY: b"[" * 100_000 + b"]" * 100_000}, list)
+    assert caught.value.status == 422

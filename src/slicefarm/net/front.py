@@ -11,7 +11,9 @@ import functools
 import logging
 import re
 import socket
+import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from email.utils import formatdate
 from http import HTTPStatus
 from types import SimpleNamespace
 from typing import TYPE_CHECKING, Any
@@ -92,6 +94,11 @@ def _length_in(headers: Mapping[str, str]) -> int:
     return int(headers.get("Content-Length", "").lstrip("0") or 0)
 
 
+@functools.lru_cache(maxsize=1)
+def _date_line(unix_s: int) -> str:
+    return f"Date: {formatdate(unix_s, usegmt=True)}\r\n"
+
+
 _remembered_fields = functools.lru_cache(maxsize=1024)(_Fields)
 
 
@@ -131,8 +138,9 @@ class Request(_Base):
             raise invalid("The URL is not UTF-8.") from error
         self.content_length, self.is_chunked = length or fields.content_length, fields.content_length is None
         self.body_exists = self.has_unread_body = fields.content_length != 0
-        self.awaits_continue, self.wants_interims = fields.awaits_continue, fields.wants_interims
-        self.keep_alive = fields.keep_alive and line[3] == b"1"
+        is_1_1 = line[3] == b"1"  # HTTP/1.0 knows no interim answers.
+        self.awaits_continue, self.wants_interims = fields.awaits_continue and is_1_1, fields.wants_interims and is_1_1
+        self.keep_alive = fields.keep_alive and is_1_1
 
     def passed_on(self, method: str, target: str) -> "Request":
         """Another request, which has come inside this one."""
@@ -206,7 +214,7 @@ class Request(_Base):
         if response.status not in _BODILESS:
             response.headers["Content-Length"] = str(response.content_length or 0)
         lines = [f"{name}: {value}\r\n" for name, value in response.headers.items()]
-        return "".join([_STATUS_LINES[response.status], *lines, "\r\n"]).encode()
+        return "".join([_STATUS_LINES[response.status], _date_line(int(time.time())), *lines, "\r\n"]).encode()
 
 
 class _Callers(list[Member]):
@@ -441,7 +449,7 @@ class Front:
                         match[name] = text.replace("%2F", "/").replace("%25", "%")
                     match.route, match.handler = found, each.handler
                     return
-                allowed.append(each.method)
+                allowed += [each.method, "HEAD"] if each.method == "GET" else [each.method]
         match.http_exception = web.HTTPMethodNotAllowed(request.method, allowed) if allowed else web.HTTPNotFound()
         match.handler = _refuse
 

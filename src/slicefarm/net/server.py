@@ -122,6 +122,8 @@ async def read_json(request: web.Request, kind: type[T]) -> T:
         return msgspec.json.decode(request.get(BODY, b""), type=kind)
     except (msgspec.DecodeError, UnicodeError) as error:
         raise invalid(f"The body is not valid: {error}. Numbers must be finite.") from error
+    except RecursionError as error:
+        raise invalid("The body is nested too deeply.") from error
 
 
 async def read_message(request: web.Request, kind: type[T]) -> T:
@@ -174,7 +176,10 @@ async def _answering_problems(request: web.Request, handler: Handler) -> web.Str
     try:
         return await handler(request)
     except web.HTTPError as error:
-        return problem_response(Problem(error.status, _ROUTING_CODES.get(error.status, "invalid"), error.text or ""))
+        answer = problem_response(Problem(error.status, _ROUTING_CODES.get(error.status, "invalid"), error.text or ""))
+        if "Allow" in error.headers:
+            answer.headers["Allow"] = error.headers["Allow"]
+        return answer
     except Problem as problem:
         return problem_response(problem)
     except ConnectionResetError:

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections import OrderedDict, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -34,11 +34,11 @@ from slicefarm.store.measuring.tally import Tally
 from slicefarm.store.receiving.frames import Layout
 from slicefarm.store.receiving.gate import Turn
 from slicefarm.store.receiving.lanes import Lanes
+from slicefarm.store.receiving.remembered import Remembered
 from slicefarm.store.receiving.urgency import Timetable, Urgency
 from slicefarm.store.saving.commits import Saved
 from slicefarm.store.saving.saver import Saver
 
-_REMEMBERED_SCANS = 256
 _TIMEOUT_S, _ARRIVED_TIMEOUT_S = 1.0, 20.0
 """For how long a frame may wait for its turn. Refusing one whose body is here would only make it cross again."""
 
@@ -72,7 +72,7 @@ class Ingest:
         self._manifests, self._tell_pending = ManifestReader(stores), tell_pending
         self._ledger, self._saver, self._lanes, self._urgency = ledger, saver, lanes, urgency
         self._packers, self._tally = packers, tally
-        self._scans: OrderedDict[str, _Scan] = OrderedDict()
+        self._scans, self._remembered = dict[str, _Scan](), Remembered()
         self._meetings: dict[str, asyncio.Task[_Scan | Problem]] = {}
 
     def routes(self) -> list[web.RouteDef]:
@@ -85,6 +85,7 @@ class Ingest:
     async def _put_frames(self, request: Request) -> Pieces:
         name = f"{request.match_info['group']}/{request.match_info['name']}"
         self._lanes.usual.gate.count_work(1)
+        self._remembered.use(name, time.monotonic())
         try:
             async with self._saver.partners.required():
                 scan = self._scans.get(name) or await self._meet(requested_scan(request))
@@ -273,12 +274,13 @@ class Ingest:
         if not header.ended:
             self._scans[name] = scan
             self._saver.declare(Declaration.of(name, header, settings))
-            if len(self._scans) > _REMEMBERED_SCANS:
-                self._forget(next(iter(self._scans)))
+            for surplus in self._remembered.add(name, len(values[keys.settings]), time.monotonic()):
+                self._forget(surplus)
         return scan
 
     def _forget(self, name: str) -> None:
         if scan := self._scans.pop(name, None):
+            self._remembered.drop(name)
             self._saver.forget(scan.header.id)
 
     async def _read(self, name: str, slots: Sequence[str] = ()) -> tuple[Header, dict[str, bytes]]:

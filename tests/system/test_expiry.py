@@ -192,3 +192,17 @@ async def test_a_scan_can_be_kept_while_its_manifest_is_out_of_reach():
         cluster.start(*stores)
         await asyncio.sleep(30)
         assert (await client.status("g/a")).kept
+
+
+@pytest.mark.parametrize("step_s", [-3600, 3600])
+@simulated()
+async def test_the_time_in_a_status_follows_a_step_of_the_leaders_clock(step_s):
+    (rig := Rig(Layout(), delete_after_s=1000)).start()
+    await rig.ready()
+    async with rig.client() as client:
+        await run(client, "g/a")
+        before = (await client.status("g/a")).expires_at
+        for member in rig.role("coordinator"):
+            rig.machines[member.machine].wall_offset_s += step_s
+        await asyncio.sleep(2)
+        assert (await client.status("g/a")).expires_at == pytest.approx(before + step_s, abs=2)

@@ -122,6 +122,7 @@ class Term:
         """Before an event that starts or ends a tail, since after a pause that may come before the next tick."""
         before, self._clock_read_at = self._clock_read_at, time.monotonic()
         self.farm.clock_advanced(self._clock_read_at - before)
+        self.farm.wall_clock_read(time.time())
 
     def act(self) -> None:
         """Carries out what the farm's last events asked for."""

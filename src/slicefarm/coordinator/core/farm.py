@@ -65,6 +65,7 @@ from slicefarm.model.records import Header
 from slicefarm.model.segments import outer_id
 from slicefarm.model.versions import ACCOUNTS, CODE_OF_STEPS, SUMMONSES
 
+_LEAST_CLOCK_STEP_S = 1.0
 _CLOCKS_READ = 8
 """The next leader must hear of one of them."""
 
@@ -75,6 +76,8 @@ class Farm:
         self.catalog: CatalogView = catalog
         self.unix_s = 0.0
         """The wall clock at the takeover, and all time since, pauses included."""
+        self._clock_step_s = 0.0
+        """By which the wall clock has been set since the takeover."""
         self.clocks = Clocks(term, _CLOCKS_READ)
         self.changed: set[Topic] = set()
         self.notes = notes = Notes()
@@ -85,6 +88,9 @@ class Farm:
 
         def clock() -> float:
             return self.unix_s
+
+        def wall_clock() -> float:
+            return self.unix_s + self._clock_step_s
 
         self.fleet = fleet = Fleet(config, catalog.draining)
         take_over_members(catalog, fleet)
@@ -100,7 +106,7 @@ class Farm:
         self.placing = Placing(catalog, fleet)
         self.balancing = Balancing(fleet, audits)
         self.planner = Planner(
-            catalog, fleet, audits, self.balancing, self.findings, self.forgotten, losses, notes, clock
+            catalog, fleet, audits, self.balancing, self.findings, self.forgotten, losses, notes, wall_clock
         )
         self.probes = Probes(fleet, config)
         self.tails = Tails(catalog, fleet, self.clocks, logbook, notes, self.counters, clock)
@@ -175,12 +181,17 @@ class Farm:
             notes,
             self._unknown_stores,
         )
-        self.statuses = Statuses(catalog, self.admission, losses, self.staffing, self.upkeep, clock, fleet)
+        self.statuses = Statuses(catalog, self.admission, losses, self.staffing, self.upkeep, wall_clock, fleet)
         self.roll_called(self.roll_call)
 
     def clock_advanced(self, by_s: float) -> None:
         """Unlike `time_passed`, this counts the time for which the leader was paused."""
         self.unix_s += by_s
+
+    def wall_clock_read(self, unix_s: float) -> None:
+        """Less than a step is left out, so that the times which users are told stand still."""
+        if abs((step_s := unix_s - self.unix_s) - self._clock_step_s) > _LEAST_CLOCK_STEP_S:
+            self._clock_step_s = step_s
 
     def version_reached(self, version: int) -> None:
         self._catalog.service.is_running = version >= ACCOUNTS

@@ -83,7 +83,6 @@ class Surveyor:
                 await asyncio.sleep(IDLE_S)
 
         self.surveys_begun += 1
-        self._planner.wall_clock_read(time.time())
         try:
             await run_together(self._survey(was_due=self._planner.survey_begun()), until_due())
         finally:

@@ -53,8 +53,6 @@ class Planner:
     _excused: set[str] = field(default_factory=set)
     _boots: dict[str, str] = field(default_factory=dict)
     _alert_until_s: float = 0
-    _clock_step_s: float = 0
-    """By which the wall clock has been set since the takeover."""
     _racks: int = 2
     _failing_s: dict[str, tuple[float, float]] = field(default_factory=dict)
     """When a store first failed to answer, and last."""
@@ -79,9 +77,6 @@ class Planner:
         for report in reports:
             if self._boots.setdefault(report.name, report.boot) != report.boot:
                 self._boots[report.name], self._alert_until_s = report.boot, fleet.now_s + _ALERT_S
-
-    def wall_clock_read(self, unix_s: float) -> None:
-        self._clock_step_s = unix_s - self._unix_s()
 
     def survey_begun(self) -> bool:
         """Returns whether it was due. It then counts as a repair until it ends, and running scans go first."""
@@ -177,7 +172,7 @@ class Planner:
     def belongs_in_archive(self, header: Header) -> bool:
         """Of a stored scan. The wall clock decides only when. A segment goes only with its series."""
         after_s = self._catalog.retention.in_force.archive_after_s
-        is_old = after_s is not None and self._unix_s() + self._clock_step_s - (header.accepted_at or 0) > after_s
+        is_old = after_s is not None and self._unix_s() - (header.accepted_at or 0) > after_s
         return bool(header.archive) or (header.ended and is_old and not is_inner(header.id))
 
     def just_stopped(self, silent: Iterable[str]) -> set[str]:

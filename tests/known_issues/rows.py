@@ -26,7 +26,8 @@ class Shared:
     """A script like those above, in `bugs/` beside the sample data."""
 
     name: str
+    is_long: bool = False  # It needs root or free cores, so it runs only with SLICEFARM_LONG=1.
 
 
-def shared(names):
-    return map(Shared, names.split())
+def long_shared(names):
+    return [Shared(name, is_long=True) for name in names.split()]

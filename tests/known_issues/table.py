@@ -3,12 +3,23 @@
 The names of plain tests say what should hold, and does not.
 """
 
-from tests.known_issues.rows import Plain
+from tests.known_issues.rows import Plain, Shared, long_shared
 
 OPEN_BUGS = {
     "A followed retake can keep old frames": [
         Plain(
             "test_retakes.py::test_a_retake_by_renaming_that_lost_its_first_projection_and_kept_its_flats_is_noticed"
+        ),
+    ],
+    "Settings of a flipped scan can be mirrored": [
+        Plain("test_settings.py::test_the_centre_in_a_flipped_scans_recipe_is_not_given_to_an_unflipped_one"),
+    ],
+    "A random step can go unnoticed": [
+        Plain("test_settings.py::test_a_step_that_is_random_only_on_some_slices_fails_its_scan"),
+    ],
+    "`watch` can pass over a new file": [
+        Plain(
+            "test_watching.py::test_a_new_acquisition_with_the_name_of_a_scan_that_is_gone_is_sent_without_the_cache"
         ),
     ],
     "Faulty input can go unnoticed": [
@@ -62,16 +73,23 @@ OPEN_BUGS = {
         ),
         Plain("test_sharing.py::test_a_first_scan_is_refused_if_the_network_will_leave_the_stores_too_little_cpu"),
         Plain("test_sharing.py::test_the_first_of_three_scans_gets_more_than_a_third_of_a_slow_disk"),
+        *long_shared("brink/starved_stores_make_scans_late brink/short_memory_lets_later_scans_delay_an_earlier"),
     ],
     "A sick leader can cost over 3 s": [
         Plain("test_long_runs.py::test_a_plain_reader_is_served_in_time_while_the_leaders_machine_or_rack_falls_sick"),
         Plain("test_sick_paths.py::test_a_sick_path_is_left_within_a_second_after_all_paths_have_been_held_up"),
+        *long_shared("leads/leader_that_reaches_no_store_stays leads/leader_with_slow_disk_stays"),
+        *long_shared("senders/first_frame_waits_for_a_trickling_store senders/reads_wait_for_a_trickling_store"),
+        *long_shared("leads/a32_sick_etcd_leader_beside_restart leads/a50_slow_disk_under_etcd_leader"),
+        *long_shared("leads/a52_stalls_of_all_stores_repeat_frames"),
     ],
+    "The largest requests hold up the leader": long_shared("brink/one_sweep_of_a_long_helix_blocks_the_leader"),
     "Crowded cores slow a takeover": [
         Plain(
             "test_long_runs.py::"
             "test_two_clusters_on_four_cores_each_get_over_the_loss_of_a_machine_in_the_promised_times"
         ),
+        *long_shared("leads/a30_member_never_rejoins_beside_slow_disk"),
     ],
     "Scans that would fit can be refused": [
         Plain("test_long_runs.py::test_two_overloaded_clusters_on_five_cores_refuse_no_work_that_fits"),
@@ -81,7 +99,10 @@ OPEN_BUGS = {
             "test_stores_with_far_less_than_a_core_take_three_scans_of_eight_seconds_and_make_none_late"
         ),
         Plain("test_sharing.py::test_a_scan_that_fits_if_its_frames_come_in_order_is_accepted"),
+        *long_shared("brink/scan_that_fits_is_refused"),
     ],
+    "Warm re-runs can fetch again": long_shared("ahead/rerun_fetches_kept_frames"),
+    "A caller that stops sending gets no answer": [Shared("specs/http_answers_break_the_rfcs")],
     "Memory can leak": [
         Plain("test_long_runs.py::test_memory_open_files_and_tails_stay_level_through_a_long_day"),
     ],

@@ -1,5 +1,6 @@
 """Each open bug's script still shows it. One that passes strictly is fixed: delete its row and its script."""
 
+import os
 import re
 
 import pytest
@@ -9,9 +10,12 @@ from tests.known_issues.rows import Script, Shared
 from tests.known_issues.table import OPEN_BUGS
 
 
-def case(issue, script):
+def case(issue, script, is_long=False):
     expected = pytest.mark.xfail(reason=issue, raises=running.BugShows, strict=not script.timed)
-    return pytest.param(script, id=script.name, marks=[expected, *[pytest.mark.timed] * script.timed])
+    skip = pytest.mark.skipif(
+        is_long and not os.getenv("SLICEFARM_LONG"), reason="A long run. Set SLICEFARM_LONG=1 for it"
+    )
+    return pytest.param(script, id=script.name, marks=[expected, skip, *[pytest.mark.timed] * script.timed])
 
 
 @pytest.mark.timeout(running.LIMIT_S + 120)
@@ -32,7 +36,12 @@ def beside_the_data(row):
 @pytest.mark.timeout(running.LIMIT_S + 120)
 @pytest.mark.parametrize(
     "script",
-    [case(issue, beside_the_data(row)) for issue, rows in OPEN_BUGS.items() for row in rows if isinstance(row, Shared)],
+    [
+        case(issue, beside_the_data(row), row.is_long)
+        for issue, rows in OPEN_BUGS.items()
+        for row in rows
+        if isinstance(row, Shared)
+    ],
 )
 def test_shared_bug(script, shared, monkeypatch, request):
     monkeypatch.setenv("PATH", str(request.config.rootpath / ".tools/bin"), prepend=":")

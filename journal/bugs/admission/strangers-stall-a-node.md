@@ -14,3 +14,4 @@ Counting them as strangers would let a crowd of viewers push out a node that has
 A `Content-Length` with thousands of leading zeros got no answer, since `int` refuses so many digits. They are stripped first.
 
 **Test.** `test_pipelined_requests_give_others_a_turn_each` in `tests/net/test_front.py`, and `test_callers_who_only_say_that_they_are_nodes_are_bounded_too` in `tests/net/test_accepting.py`.
+JSON that was nested 2,000 deep got 503, since `read_json` missed `RecursionError` (`guards/bad_requests_get_no_refusal`): `test_json_that_is_nested_too_deeply_is_refused_for_good`.

@@ -16,7 +16,8 @@ version by *finalising* the upgrade. Versions are numbered like the formats of f
     A scan may have corrections, such as steps. Leaders count usage, and scans may expire.
     A standby appeals to a leader that nodes cannot reach. Reports leave out long lists that have not changed.
     This is release 0.11.0.
-9   This is release 0.12.0.
+9   The engine is `fourier-11`. A scan is tied to its steps' code, and a dry run's URLs name an acquisition.
+    This is release 0.12.0.
 """
 
 from typing import NamedTuple

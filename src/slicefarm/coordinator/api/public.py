@@ -152,9 +152,11 @@ async def put_rerun(term: Term, request: web.Request) -> web.Response:
         raise invalid("A re-run has no dry run.")
     asked = _as_asked(await read_json(request, Rerun))
     asked.require_one_sweep()
-    if handshake_of(term.stores.session).version < CORRECTIONS:
-        asked = asked.as_in_0_10()
-    return await _once_steps_are_tried(term, lambda: _open_rerun(term, request, name, asked))
+    return await _once_steps_are_tried(term, lambda: _open_rerun(term, request, name, _for_all_nodes(term, asked)))
+
+
+def _for_all_nodes(term: Term, asked: Rerun) -> Rerun:
+    return asked.as_in_0_10() if handshake_of(term.stores.session).version < CORRECTIONS else asked
 
 
 async def _open_rerun(term: Term, request: web.Request, name: str, asked: Rerun) -> web.Response:
@@ -162,6 +164,7 @@ async def _open_rerun(term: Term, request: web.Request, name: str, asked: Rerun)
     keeps_lender = asked.flats_from is None
     centered = source if source.origin and keeps_center(source, asked) else None
     asked, source_id = (origin.then(asked), origin.scan_id) if (origin := source.origin) else (asked, source.id)
+    asked = _for_all_nodes(term, asked)
     if not await term.entry(name):  # A repeat needs neither the original nor the lender, which may be deleted by now.
         source = await _original_of(term, origin) if origin else source
         if (

@@ -39,9 +39,9 @@ def test_turning_a_correction_off_repeats_an_earlier_rerun_only_if_that_has_none
     assert _is_same_rerun(asked.as_in_0_10(), asked, SimpleNamespace(declared=outcome)) == is_same
 
 
-@patch("slicefarm.coordinator.api.public.CORRECTIONS", 99)
 @simulated()
 async def test_a_rerun_that_turns_ring_removal_on_again_names_no_method_that_a_worker_of_0_10_would_die_of():
+    patch("slicefarm.coordinator.api.public.CORRECTIONS", 99).start()  # The simulation has a process of its own.
     async with (await started()).client() as client:
         await Scan("g/a").send(client)
         await client.rerun("g/a", "plain", Rerun(remove_rings=False))

@@ -1,6 +1,7 @@
 """Lost slices are leased again, without any change to what was published."""
 
 import pytest
+from msgspec.structs import replace
 
 from slicefarm.coordinator.core.health.overview import cluster_status
 from slicefarm.engine.probe import PREVIOUS
@@ -29,6 +30,22 @@ def test_only_the_row_of_a_lost_slice_is_leased_and_the_scan_stays_complete():
     stage.settle()
     stage.result("w0", scan, 9)
     assert not leased(stage) and not stage.farm.catalog.writes
+
+
+def test_slices_that_no_worker_can_recompute_hold_up_no_others_and_say_why(monkeypatch):
+    monkeypatch.setattr("slicefarm.coordinator.core.upkeep.restoring.SCANS_AT_ONCE", 1)
+    stage = Stage()
+    for scan in (scans := [stage.accept(name, settings()) for name in ("g/stepped", "g/plain")]):
+        stage.finish(scan)
+    stepped, plain = scans
+    stage.farm.restoring.audited(stepped, stepped, ["slices/9"], ())
+    stand_in = stage.farm.catalog.restoring[stepped.id]
+    stand_in.header = replace(stand_in.header, engine="with-an-old-step")
+    stage.farm.restoring.audited(stepped, stepped, ["slices/9"], ())
+    stage.farm.restoring.audited(plain, plain, ["slices/5"], ())
+    stage.wait(0.3)
+    assert leased(stage) == [5]
+    assert "No worker" in stage.farm.statuses.of(stepped).warnings[0]
 
 
 def test_slices_are_not_leased_while_a_frame_is_lost():

@@ -72,6 +72,35 @@ def test_a_manifest_gets_its_second_copy_if_its_leader_dies_after_the_first(star
     assert first == second > set(halted)
 
 
+@simulated()
+def test_so_does_the_manifest_that_is_written_once_the_scan_is_archived(start_farm, tmp_path, monkeypatch):
+    farm = start_farm(archive_dir=(folder := tmp_path / "archive"))
+    farm.run(scan := random_scan())
+    write, check, halted, is_rewriting = ManifestWriter._write_to_archive, Stores.check_archive, [], []
+
+    def manifests_in(tree):
+        return {it.name for it in found_in(tree, "*/manifest.*")}
+
+    def write_another_first(manifests, scan, values):
+        is_rewriting.extend([True] * scan.header.in_archive)
+        return write(manifests, scan, {**values, "salt": b"other"} if is_rewriting and not halted else values)
+
+    async def halt_at_a_single_copy(stores, store, request):
+        if is_rewriting and not halted and (single := manifests_in(folder) - manifests_in(folder / "second-copies")):
+            halted.extend(single)
+            await asyncio.Event().wait()
+        return await check(stores, store, request)
+
+    monkeypatch.setattr(ManifestWriter, "_write_to_archive", write_another_first)
+    monkeypatch.setattr(Stores, "check_archive", halt_at_a_single_copy)
+    archive(farm, scan)
+    eventually(lambda: halted)
+    farm.kill("coordinator-0")
+    farm.restart("coordinator-0")
+    archived(farm, scan)
+    eventually(lambda: manifests_in(folder) == manifests_in(folder / "second-copies") > set(halted))
+
+
 @contextlib.contextmanager
 def unmounted(folder):
     folder.rename(away := folder.with_name("away"))

@@ -10,4 +10,4 @@ Found by a fault run in CI, with seed 1 and kills, pauses and clocks. Archiving 
 
 **Later.** The same kill, or an archive that fails between the copies, could leave one when an archived scan's manifest was written anew. Every such write now makes that check. Seven aimed kills had not shown it.
 
-**Test.** `test_a_manifest_gets_its_second_copy_if_its_leader_dies_after_the_first` in `tests/system/test_archive_faults.py`.
+**Test.** `test_a_manifest_gets_its_second_copy_if_its_leader_dies_after_the_first` in `tests/system/test_archive_faults.py`, and the one after it.

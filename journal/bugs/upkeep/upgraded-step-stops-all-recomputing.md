@@ -8,4 +8,4 @@ Found on 0.11.0 by a model that tested it from outside: `upgraded_step_stops_all
 
 **Fix.** A stand-in that no worker runs counts only against its own scan, whose status says why it waits. It is not given up, since a worker with the old step may yet start.
 
-**Test.** The script.
+**Test.** `test_slices_that_no_worker_can_recompute_hold_up_no_others_and_say_why` in `tests/coordinator/test_restoring.py`.

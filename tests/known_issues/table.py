@@ -36,6 +36,13 @@ OPEN_BUGS = {
     "An ignored trigger can leave wrong angles": [
         Plain("test_triggers.py::test_an_ignored_trigger_at_the_end_of_scattered_stamps_stalls_its_scan"),
     ],
+    "A second restore under a slower clock can mislead": [
+        Plain("test_copies.py::test_events_get_higher_numbers_after_a_second_loss_under_a_slower_clock"),
+        Plain("test_copies.py::test_the_archive_takes_a_ledger_for_its_own_after_a_second_loss_under_a_slower_clock"),
+    ],
+    "A restore brings back old drains": [
+        Plain("test_copies.py::test_a_rebuild_does_not_leave_workers_with_the_drains_that_they_had_at_the_backup"),
+    ],
     "Publications can get other numbers": [
         Plain("test_copies.py::test_publications_keep_their_numbers_if_the_ledger_is_lost_while_no_store_can_write"),
     ],

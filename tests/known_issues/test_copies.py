@@ -1,5 +1,11 @@
 """Copies and rebuilds."""
 
+from slicefarm.archive.identity import Owner, _has_forked
+from slicefarm.coordinator.core.indexes import Indexes
+from slicefarm.ledger.places import Mark, Places
+from slicefarm.ledger.protocol import loss_record
+from slicefarm.model.records import LOSS_KEY
+from tests.coordinator.stage import Stage, settings
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.system.test_lasting_order import listed_after_a_rebuild, listed_while_no_store_writes
 from tests.system.test_rebuilding import running
@@ -13,3 +19,34 @@ def test_publications_keep_their_numbers_if_the_ledger_is_lost_while_no_store_ca
     after = listed_after_a_rebuild(folder, series)
     with the_bug():
         assert after == before
+
+
+@open_bug
+def test_events_get_higher_numbers_after_a_second_loss_under_a_slower_clock():
+    first, second = (Indexes({LOSS_KEY: loss_record(at)}) for at in (2e9, 2e9 - 60))
+    with the_bug():
+        assert second.last_event() > first.last_event()
+
+
+@open_bug
+def test_the_archive_takes_a_ledger_for_its_own_after_a_second_loss_under_a_slower_clock():
+    owner = Owner(set(), set(), mark=Mark("lost", 5, loss_at=2e9))
+    later, slower = (Places(set(), mark=Mark("restored", 1, loss_at=2e9 + by_s)) for by_s in (60, -60))
+    assert not _has_forked(owner, later)
+    with the_bug():
+        assert not _has_forked(owner, slower)
+
+
+@open_bug
+def test_a_rebuild_does_not_leave_workers_with_the_drains_that_they_had_at_the_backup():
+    (stage := Stage()).farm.upkeep.draining_requested("w0", True)
+    stage.settle()
+    stage.ledger[LOSS_KEY] = loss_record()
+    stage.fail_over()
+    stage.wait(1)
+    stage.farm.upkeep.all_rebuilt()
+    stage.accept("g/a", settings())
+    stage.wait(1)
+    assert stage.rows("w1")
+    with the_bug():
+        assert stage.rows("w0")

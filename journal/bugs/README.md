@@ -169,6 +169,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 
 ## Clients, viewers, exports and access
 
+- [answers-break-the-rfcs](clients/answers-break-the-rfcs.md): Answers broke four small rules of HTTP
 - [broken-heads-and-crawling-readers](clients/broken-heads-and-crawling-readers.md): A store kept broken requests and crawling readers
 - [call-outlives-its-session](clients/call-outlives-its-session.md): A store that was stopping logged a traceback
 - [call-races-close](clients/call-races-close.md): A call that raced `Client.close()` hung for ever
@@ -298,6 +299,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [old-centre-and-darks-lent](engine/old-centre-and-darks-lent.md): After a read-only spool disk, `previous` lends an older centre and older darks
 - [periodic-samples-get-wrong-centre](engine/periodic-samples-get-wrong-centre.md): Layers and arrays got a wrong centre with no doubt, and the report advised it
 - [phase-scan-never-finishes](engine/phase-scan-never-finishes.md): A scan with margins never finished if its tasks were lower than the margin
+- [phase-sweep-before-finalize](engine/phase-sweep-before-finalize.md): A rising sweep of phase retrieval failed until an upgrade was finalised
 - [phase-sweep-kills-workers](engine/phase-sweep-kills-workers.md): Tasks took more memory than was planned for them
 - [plates-flats-and-far-heights](engine/plates-flats-and-far-heights.md): Sound plates and flats were blamed, and a stack kept a height that was far off
 - [range-stretches-over-a-stopped-scan](engine/range-stretches-over-a-stopped-scan.md): `--angle-range` stretches over a scan that stopped early
@@ -468,6 +470,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [rebuilt-scan-holds-up-a-dead-stores-drain](recovery/rebuilt-scan-holds-up-a-dead-stores-drain.md): A dead store could not leave once a rebuilt scan had been archived or deleted
 - [rebuilt-series-not-yet-archived](recovery/rebuilt-series-not-yet-archived.md): An archived series was "asked" again just after a rebuild
 - [recipe-of-an-upgraded-scan-lacks-its-guess](recovery/recipe-of-an-upgraded-scan-lacks-its-guess.md): The recipe of an upgraded scan lacked its guess
+- [rerun-kills-workers-of-0.10](recovery/rerun-kills-workers-of-0.10.md): A re-run of a re-run made workers of 0.10.0 exit
 - [restore-finalises-an-upgrade](recovery/restore-finalises-an-upgrade.md): A restore finalised an upgrade
 - [restore-forgets-a-mixture](recovery/restore-forgets-a-mixture.md): A restore forgot that a scan may hold two acquisitions
 - [restore-forgets-reruns-and-empty-scans](recovery/restore-forgets-reruns-and-empty-scans.md): A restore forgot running re-runs, empty scans and measured frames
@@ -634,6 +637,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [drains-that-never-end](upkeep/drains-that-never-end.md): Seven drains that never ended
 - [drains-wait-for-damage](upkeep/drains-wait-for-damage.md): Drains waited for damaged data, a failing disk or the archive
 - [dying-disks-never-drain](upkeep/dying-disks-never-drain.md): A store whose disk hung, or was read-only with a bad index, was never drained
+- [expiry-time-keeps-an-old-clock](upkeep/expiry-time-keeps-an-old-clock.md): `expires_at` kept a clock that had been put right
 - [failed-drops-hide-orphans](upkeep/failed-drops-hide-orphans.md): One outage of a disk could hide its orphans for an hour
 - [failing-store-starves-archiving](upkeep/failing-store-starves-archiving.md): A store that kept failing could put off archiving by age for ever
 - [failures-with-no-cause](upkeep/failures-with-no-cause.md): Runs that failed once, with no cause found
@@ -702,6 +706,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [starved-stores-collapse](upkeep/starved-stores-collapse.md): Stores that were short of CPU collapsed into resends
 - [store-crashes-on-a-disk-that-refuses-syncs](upkeep/store-crashes-on-a-disk-that-refuses-syncs.md): A store crashed at each start while its disk refused syncs
 - [stores-cut-from-their-peers](upkeep/stores-cut-from-their-peers.md): Two stores that reach no other store can hold a scan for minutes
+- [stores-keep-settings-of-deleted-scans](upkeep/stores-keep-settings-of-deleted-scans.md): Stores kept the settings of deleted scans
 - [third-rack-stops-the-fallback](upkeep/third-rack-stops-the-fallback.md): With three racks, frames were refused while one could take them
 - [throttled-bucket-grows-for-ever](upkeep/throttled-bucket-grows-for-ever.md): A throttled bucket grew without end
 - [tiny-frames-scatter-the-stores](upkeep/tiny-frames-scatter-the-stores.md): A rush of tiny frames swamped stores that share their cores

@@ -8,6 +8,7 @@ from slicefarm import engine
 from slicefarm.model.engines import for_engine
 from slicefarm.model.errors import Problem
 from slicefarm.model.recipe import Sweep
+from slicefarm.model.scan import ScanSettings
 from tests.engine.scans import noisy_scan, reader, slices_of
 from tests.engine.test_same_bytes import without_cpu_features
 
@@ -131,3 +132,13 @@ def test_frames_are_judged_and_mended_as_without_it_and_lost_rows_leave_no_mark_
 def test_missing_and_absurd_optics_are_refused_by_name(settings, named):
     with pytest.raises(Problem, match=named):
         noisy_scan(**{"paganin": 100} | settings)
+
+
+@pytest.mark.parametrize("values", [(1, 10, 50), (10, 100, 300), (50, 10, 1)])
+def test_a_sweep_reads_enough_rows_for_an_earlier_engine_too(values):
+    """An ended scan's settings name no engine, and its re-run may get `fourier-9` until an upgrade is finalised."""
+    optics = {"energy_kev": 20, "distance_mm": 50, "pixel_size_um": 5}
+    settings = ScanSettings(rows=48, columns=64, angles_deg=range(180), flats=2, center=32, **optics)
+    sweep = Sweep(row=24, setting="paganin", values=values)
+    read = for_engine("fourier-9", sweep.applied_to(settings))
+    assert read.phase_rows == max(sweep.at(read, value).phase_rows for value in values)

@@ -15,7 +15,7 @@ from slicefarm.model.helix import NAME as HELICAL
 from slicefarm.model.helix import RISES, Helix
 from slicefarm.model.metadata import ScanMetadata, checked, joined
 from slicefarm.model.output import MAX_SIDE_IN_0_8
-from slicefarm.model.phase import check_optics
+from slicefarm.model.phase import check_optics, decay_pixels
 from slicefarm.model.processing import (
     CORRECTIONS,
     COUNTING,
@@ -184,7 +184,9 @@ class Sweep(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbi
             check_optics(one, one.columns)
         if self.setting in ("energy_kev", "distance_mm", "pixel_size_um") and not settings.paganin:
             raise invalid(f"{self.setting} changes no slice without phase retrieval. Give paganin too.")
-        return self.at(settings, max(each, key=lambda value: (each[value].margin_rows, each[value].geometry.climb)))
+        # Margins that are equal here may differ in the re-run's engine, or in some rows.
+        reaches = {value: (one.margin_rows, one.geometry.climb, decay_pixels(one)) for value, one in each.items()}
+        return self.at(settings, max(reaches, key=reaches.__getitem__))
 
     def _with_first_rise(self, settings: ScanSettings) -> ScanSettings:
         """Settings for each value would take seconds, so the others are checked by their helices."""

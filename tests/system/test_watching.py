@@ -513,3 +513,15 @@ def test_a_new_acquisition_is_sent_although_its_name_is_that_of_a_scan_that_is_g
     assert "is not sent again" in watch.once().stdout
     path = watch.write("a.h5", 2)
     assert watch.once().returncode == 0 and watch.has_exported(path, "a~2")
+
+
+def test_so_is_one_whose_namesake_was_followed_while_it_was_written(watch):
+    writer = writers.tomoscan(watch.folder / "rock.h5")
+    with contextlib.closing(writer), watch.running():
+        list(itertools.islice(writer, 12))
+        watch.until_saved("rock", 8)
+        list(writer)
+        eventually((watch.out / "rock.h5").exists, patience_s=120)
+    watch.farm.ask("DELETE", scan_path(f"{watch.group}/rock"))
+    path = watch.write("rock.h5", 2)
+    assert watch.once().returncode == 0 and watch.has_exported(path, "rock~2")

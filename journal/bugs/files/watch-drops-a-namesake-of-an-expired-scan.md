@@ -7,3 +7,4 @@ It said "was deleted, and is not sent again", although the file held a new acqui
 Without the note, as for a scan that another user or 0.11.0 sent and that is gone already, the file is still taken for the deleted one.
 
 `test_a_new_acquisition_is_sent_although_its_name_is_that_of_a_scan_that_is_gone` shows it.
+The first fix wrote that note only for files that were finished when `watch` saw them. A model testing it from outside deleted a scan that had been followed, and its retake was not sent: `test_so_is_one_whose_namesake_was_followed_while_it_was_written`.

@@ -109,6 +109,8 @@ class Unattended:
             if state in (_FREE, *_UNFINISHED):
                 try:
                     await (await self._follower(scan)).run()
+                    with contextlib.suppress(Problem, OSError), self._guard() as guard:  # It may be gone already.
+                        _write(_notes_folder() / _name_note(scan), await _digest_of_ends(guard))
                     return scan
                 except Problem as problem:
                     if problem.code == "invalid" and not stamp_of(self._growing.path):
@@ -122,8 +124,11 @@ class Unattended:
             was_ended = state == _DELETED or (state == "cancelled" and await self._note(scan) != _GIVEN_UP)
         return None
 
+    def _guard(self) -> Guard:
+        return Guard(self._growing.path, self._growing.choices)
+
     async def _send_finished(self, phase: Phase) -> str | None:
-        with Guard(self._growing.path, self._growing.choices) as guard:
+        with self._guard() as guard:
             now = _Sent.of(self._growing.path, self._growing.choices, guard.stamps)
             deleted, earlier = None, list[str]()
             async for scan, state in self._names():

@@ -12,9 +12,9 @@ import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
-from slicefarm import AsyncClient, Problem
 from slicefarm.cli import app
 from slicefarm.cli.reports import runs
+from slicefarm.client import AsyncClient, Problem
 from slicefarm.export.feed import require_slices_to_come
 from slicefarm.export.sweep import plan_sweep
 from slicefarm.model.api import Absent

@@ -5,7 +5,8 @@ import json
 import numpy as np
 import pytest
 
-from slicefarm import AsyncClient, Problem, Rerun, ScanSettings
+from slicefarm import Problem, Rerun, ScanSettings
+from slicefarm.client import AsyncClient
 from slicefarm.export import export_slices
 from tests.export.readers import OUTS, assert_holds, read_export, read_level
 from tests.system.commands import slicefarm

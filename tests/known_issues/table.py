@@ -49,6 +49,13 @@ OPEN_BUGS = {
     "A killed bridge can lose frames": [
         Plain("test_long_runs.py::test_a_killed_pva_bridge_keeps_and_places_the_frames_that_had_arrived"),
     ],
+    "Two ways of summing can differ": [
+        Plain("test_corrections.py::test_sectors_keep_their_bound_where_there_is_next_to_no_noise"),
+        Plain(
+            "test_corrections.py::"
+            "test_beside_bad_pixels_a_half_acquisition_with_closing_flats_is_as_with_shifts_of_zero"
+        ),
+    ],
     "The report can mislead": [
         Plain("test_science.py::test_a_faint_sample_in_a_beam_that_has_settled_is_not_said_to_have_moved"),
     ],

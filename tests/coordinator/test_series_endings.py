@@ -66,7 +66,7 @@ def test_a_series_tries_again_after_many_failed_volumes():
     stage.wait(1)
     assert not series.open
     stage.wait(20)
-    assert list(series.open) == [8]
+    assert list(series.open) == [10]
     assert (work_off(stage, series).final_volumes, series.state) == (3, "failed")
 
 

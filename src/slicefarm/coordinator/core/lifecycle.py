@@ -90,9 +90,14 @@ class Lifecycle:
             self._segments.end_at(series, course.projections.limit)
         elif course.end is None and (length := series.borrowed_length) is not None:
             self._segments.end_at(series, length)
-        for volume in list(series.open.values()) if source and self._losses.lost else ():
-            if loss := self._losses.loss_to_volume(volume):
+        unreadable = []
+        for volume in list(series.open.values()):
+            loss = self._losses.loss_to_volume(volume) if self._losses.lost else None
+            if loss and source:
                 self._volumes.frame_lost(series, volume, loss)
+            elif loss or volume.blocked:  # A series' own frame may be sent again.
+                unreadable.append(volume)
+        self._volumes.make_way(series, unreadable)
         owner, had_stopped = source or series, series.has_stopped
         is_silent = owner.header.phase != "active" or self._fleet.now_s - owner.silent_since_s > silence_s
         series.has_stopped = series.awaits_frames and is_silent

@@ -56,7 +56,7 @@ class Statuses:
             return replace(status, waiting_for_workers=True, warnings=[lack, *status.warnings])
         if isinstance(scan, Scan) and (rows := scan.put_off.keys() & scan.unpublished):
             return replace(status, warnings=[why_put_off(scan.put_off[min(rows)]), *status.warnings])
-        if scan.blocked or (isinstance(scan, Series) and any(each.blocked for each in scan.open.values())):
+        if scan.blocked or (isinstance(scan, Series) and scan.has_unreadable_frames):
             return replace(status, warnings=[BLOCKED, *status.warnings])
         is_waiting = isinstance(scan, Series) and scan.awaits_frames and scan.volumes_left and not scan.volumes_due
         if is_waiting and scan.source and scan.source.state == "stalled":

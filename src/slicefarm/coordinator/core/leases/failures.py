@@ -44,6 +44,8 @@ class Failures:
         self._trial_s = 0.0
         self.verdict: str | None = None
         """Why the scan cannot be finished."""
+        self.is_by_a_step = False
+        """The verdict is. A step runs apart from its worker, and so has cost none its life."""
 
     @property
     def is_suspect(self) -> bool:
@@ -59,6 +61,7 @@ class Failures:
         self._tries[failure] = _Try(worker, rows, now_s, failure)
         if failure.is_final and rows:
             self.verdict = f"{failure.error} Its frames are kept, so re-run it with other steps."
+            self.is_by_a_step = True
             return True
         for row in sorted(rows):
             names = [each.worker for each in self._tries.values() if each.failure and row in each.rows]

@@ -73,10 +73,12 @@ class Series(Queued):
         """Why each of these volumes cannot be made. The next leader tries them again."""
         self.failed_in_a_row = 0
         """On workers, with no final volume between them."""
-        self.failed_s = 0.0
-        """When the last of those did."""
+        self.failed_s, self.last_failed = 0.0, -math.inf
+        """When the last of those did, and its number."""
         self.failed_at_rest = 0
         """Those of them that were tried one by one, when no more frames were coming."""
+        self.put_off: dict[int, float] = {}
+        """Volumes that were closed since their frames could not be read, and when. The oldest is first."""
         self.look_from = 0
         """No earlier volume is ready to be opened."""
         self.unfed = 0.0
@@ -193,6 +195,10 @@ class Series(Queued):
     def blocked(self) -> bool:
         """Only its volumes can be."""
         return False
+
+    @property
+    def has_unreadable_frames(self) -> bool:
+        return bool(self.put_off) or any(each.blocked for each in self.open.values())
 
     @property
     def _flawed_of(self) -> int:

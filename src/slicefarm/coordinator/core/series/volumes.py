@@ -2,9 +2,11 @@
 
 Those with all their frames are opened, the earliest first, and a few for each worker at a time. So are the ones that
 the newest projection falls in, which are summed as their frames come. A volume that the series has passed with a frame
-lacking is closed again, so it holds no worker's memory while it waits.
+lacking is closed again, so it holds no worker's memory while it waits. Those whose frames cannot be read are *put off*
+once they crowd the others, and take turns in the room that is left.
 """
 
+import itertools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -12,9 +14,11 @@ from dataclasses import dataclass
 from slicefarm.coordinator.core.catalog import Catalog
 from slicefarm.coordinator.core.fleet import Fleet
 from slicefarm.coordinator.core.leases.leasing import Leasing
+from slicefarm.coordinator.core.leases.pacing import IN_VAIN_S, Pacing
 from slicefarm.coordinator.core.leases.standing import AHEAD_S, MOST_GROWING, volumes_per_s
 from slicefarm.coordinator.core.notes import Topic
 from slicefarm.coordinator.core.queued import Queued
+from slicefarm.coordinator.core.series.probing import farthest_from
 from slicefarm.coordinator.core.series.segment import Segment
 from slicefarm.coordinator.core.series.segments import Segments
 from slicefarm.coordinator.core.series.series import Series
@@ -78,6 +82,14 @@ class Volumes:
                 self.close(series, volume)
         self.open_more(series)
 
+    def make_way(self, series: Series, unreadable: list[Volume]) -> None:
+        """These open volumes wait for frames that are lost or out of reach. The first stays, to ask for them."""
+        unreadable = [volume for volume in unreadable if not (volume.unsaved or volume.failures.verdict)]
+        if unreadable and 2 * len(unreadable) > self._most_open(series) and len(series.put_off) < _MOST_FAILED:
+            for volume in unreadable[1:]:
+                self.close(series, volume)
+                series.put_off[volume.number], volume.pacing = self._fleet.now_s, Pacing()
+
     def has_work(self, series: Series) -> bool:
         """Whether some volume could turn final with no further frame, or that is not known yet."""
         owner, course = series.source or series, series.course
@@ -87,7 +99,7 @@ class Volumes:
         is_loading = bool(unseen or course.volumes.unseen)
         is_loading |= not {series, owner}.isdisjoint(self._segments.wanted.values())
         will_try_again = self._is_pausing(series) and not series.unsaved and series.volumes_left > len(series.failed)
-        return is_loading or will_try_again or not all(map(_waits, series.open.values()))
+        return is_loading or will_try_again or bool(series.put_off) or not all(map(_waits, series.open.values()))
 
     def top_up(self, series: Series) -> None:
         """While the workers have plenty, more are opened only on ticks, and so several at a time."""
@@ -110,18 +122,45 @@ class Volumes:
         if (lacks_references and not series.does_without) or self._is_pausing(series):
             return
         limit = min(volumes.limit, 1 if settings.center is None else volumes.limit)
-        workers = self._fleet.workers_in_use()
-        most = min(_MOST_OPEN, _OPEN_A_WORKER * len(workers), 1 + AHEAD_S * volumes_per_s(series, workers))
-        most = max(2, min(most, _MOST_OPEN_RECORDS // (settings.frames + settings.slices)))
-        most = 1 if series.failed_in_a_row >= _MOST_FAILED_IN_A_ROW else most
+        most = self._most_open(series)
         room = most - sum(1 / 2 if each.blocked else 1 for each in series.open.values() if not each.unsaved)
-        number = series.look_from
+        if series.failed_in_a_row >= _MOST_FAILED_IN_A_ROW and room > 0:
+            ready = range(min(limit, windowing.within(saved.stop).count))
+            farthest = farthest_from(series.failed, volumes.gaps(ready))
+            number, room = self._open_ready(series, limit if farthest is None else farthest, limit, room)
+            if room <= 0 or number < limit:  # It has opened one, or awaits a segment for it.
+                return
+        series.look_from, room = self._open_ready(series, series.look_from, limit, room)
+        if windowing.window / settings.fps > HEARTBEAT_S and owner.header.phase == "active" and room > 0:
+            for number in windowing.volumes_with(saved.stop - 1)[:MOST_GROWING]:
+                if number < limit and self._is_to_make(series, number) and number not in series.put_off:
+                    self.open(series, number)
+        self._open_put_off(series, room - most / 2)
+
+    def _most_open(self, series: Series) -> float:
+        if series.failed_in_a_row >= _MOST_FAILED_IN_A_ROW:
+            return 1
+        workers, settings = self._fleet.workers_in_use(), series.volume_settings
+        most = min(_MOST_OPEN, _OPEN_A_WORKER * len(workers), 1 + AHEAD_S * volumes_per_s(series, workers))
+        return max(2, min(most, _MOST_OPEN_RECORDS // (settings.frames + settings.slices)))
+
+    def _open_put_off(self, series: Series, room: float) -> None:
+        for number, since_s in list(itertools.islice(series.put_off.items(), max(0, math.floor(room) + 1))):
+            if not self._is_to_make(series, number):
+                del series.put_off[number]
+            elif self._fleet.now_s > since_s + IN_VAIN_S:
+                self.open(series, number)
+
+    def _open_ready(self, series: Series, number: int, limit: int, room: float) -> tuple[int, float]:
+        """Those from this one on that have all their frames. Returns where it stopped, and the room that is left."""
+        owner, volumes, windowing = series.source or series, series.course.volumes, series.declared.windowing
+        saved = owner.course.projections
         while room > 0 and (number := volumes.next_lacking(number, unseen_lack=False)) < limit:
             needed = windowing.projections_of(number)
             if not series.does_without and (gap := saved.next_lacking(needed.start)) < needed.stop:
                 number = max(number + 1, windowing.first_from(saved.next_done(gap)))
                 number = limit if gap >= saved.limit else number
-            elif number in series.open or number in series.failed:
+            elif number in series.open or number in series.failed or number in series.put_off:
                 number += 1
             elif self.open(series, number):
                 number, room = number + 1, room - 1
@@ -129,11 +168,7 @@ class Volumes:
                 series.failed[number] = "It needs projections whose manifest is lost."
             else:
                 break
-        series.look_from = min(number, limit)
-        if windowing.window / settings.fps > HEARTBEAT_S and owner.header.phase == "active" and room > 0:
-            for number in windowing.volumes_with(saved.stop - 1)[:MOST_GROWING]:
-                if number < limit and self._is_to_make(series, number):
-                    self.open(series, number)
+        return min(number, limit), room
 
     def open(self, series: Series, number: int) -> Volume | None:
         """Of a volume that is not final. None until the segments that it needs are in memory."""
@@ -166,6 +201,7 @@ class Volumes:
         if not (all(self._keepers(series, series.declared.windowing.projections_of(number))) and home):
             return None
         self._segments.wake(series, home)
+        series.put_off.pop(number, None)
         volume = series.open[number] = series.volume(number, home)
         self._catalog.volumes[volume.id], volume.silent_since_s = volume, self._fleet.now_s
         self._feed(series, volume)
@@ -203,14 +239,20 @@ class Volumes:
         return series.failed_in_a_row >= _MOST_FAILED_IN_A_ROW and self._fleet.now_s < series.failed_s + _TRY_AGAIN_S
 
     def _give_up(self, series: Series, volume: Volume, verdict: str, tried: bool) -> None:
-        """The others go on, unless they still all fail when no more frames are coming."""
+        """The others go on, unless they still all fail when no more frames are coming.
+
+        A step that refuses one projection fails all the windows with it. That counts once.
+        """
         series.failed[volume.number] = volume.failures.verdict = verdict
         volume.follow(series.centered)
-        if tried:
+        windowing = series.declared.windowing
+        shares_frames = abs(volume.number - series.last_failed) * windowing.stride < windowing.window
+        if tried and not (volume.failures.is_by_a_step and shares_frames):
             owner = series.source or series
             was_alone = series.failed_in_a_row >= _MOST_FAILED_IN_A_ROW and not self._is_pausing(series)
             series.failed_at_rest += was_alone and not (owner.unsaved and owner.header.phase == "active")
             series.failed_in_a_row, series.failed_s = series.failed_in_a_row + 1, self._fleet.now_s
+            series.last_failed = volume.number
         if series.failed_at_rest >= _MOST_FAILED_AT_REST or len(series.failed) >= _MOST_FAILED:
             series.failures.verdict = series.failures_told
         self._end(series, volume)

@@ -402,7 +402,7 @@ class _Worker:
                 outcome = await search(scan, self._fetcher, lambda: self._conveyor.searches(scan), self._orders)
         except Exception as error:
             scan.to_search = False
-            self._drop(scan.all_rows, error)
+            self._drop(scan.all_rows, error, scan.is_sure)
             return
         if outcome:
             self._hops.passed(scan, "searched")
@@ -451,7 +451,7 @@ class _Worker:
                 self._trials.doubt(engine_with(self.own_test.engines[job.scan.engine], job.settings.own_steps))
                 self._give_back(job.task)
             else:
-                self._drop(job.task, error)
+                self._drop(job.task, error, job.scan.is_sure)
 
     def _blame_scratch(self, job: Job[Pixels], error: Exception) -> bool:
         """Gives up the disk if that has failed the job's sums, and returns whether it has."""
@@ -475,13 +475,15 @@ class _Worker:
         self._conveyor.task_failed(task)
         self._failures.append(Failure(task, "", secrets.token_hex(8), is_own_fault=True))
 
-    def _drop(self, task: Task, error: Exception) -> None:
+    def _drop(self, task: Task, error: Exception, is_sure: bool = True) -> None:
+        """Unless its scan `is_sure`, the cause may be a frame that will lose its slot. So that is tried again."""
         log.error("%s failed.", task, exc_info=error)
         self._conveyor.task_failed(task)
         traceback.clear_frames(error.__traceback__)  # They hold the task's memory.
         is_final = isinstance(error, Problem) and error.code == FAILED
         text = str(error) if is_final else "".join(traceback.format_exception_only(error)).strip()
-        self._untested.append(Failure(task, text[:_MOST_ERROR_LENGTH], secrets.token_hex(8), is_final=is_final))
+        failure = Failure(task, text[:_MOST_ERROR_LENGTH], secrets.token_hex(8), not is_sure, is_final=is_final)
+        self._untested.append(failure)
 
     def _next_failures(self) -> list[Failure] | None:
         failures, self._untested = self._untested, []
@@ -493,7 +495,7 @@ class _Worker:
         Nor does one that is stopping, since that signal may have ended what a step has started.
         """
         if await self.own_test.calibrates():
-            self._failures += [replace(it, is_own_fault=self._last_tasks is not None) for it in failures]
+            self._failures += [it if self._last_tasks is None else replace(it, is_own_fault=True) for it in failures]
 
     def _report(self) -> WorkerReport:
         conveyor, parts, self._parts = self._conveyor, self._parts, []

@@ -284,6 +284,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [hardening-on-flats-of-another-exposure](engine/hardening-on-flats-of-another-exposure.md): Beam hardening worked on flats of another exposure
 - [held-scan-gets-old-flats](engine/held-scan-gets-old-flats.md): A held scan got old flats after 50 later scans
 - [helix-with-a-drift](engine/helix-with-a-drift.md): A helix's drift, sweeps and warnings
+- [hung-scratch-disk](engine/hung-scratch-disk.md): A worker whose scratch disk hung never computed again
 - [jumps-were-summed](engine/jumps-were-summed.md): Partly blocked views and some runs of flats were summed
 - [late-rings-decide-otherwise](engine/late-rings-decide-otherwise.md): Late rings decided otherwise than the exact pass
 - [late-rings-ignore-filled-pixels](engine/late-rings-ignore-filled-pixels.md): Late ring removal drew an arc where a pixel had been filled
@@ -326,6 +327,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [tilt-sweep-across-the-upgrade](engine/tilt-sweep-across-the-upgrade.md): A tilt sweep that 0.7.0 queued differs from one made anew: no bug
 - [two-versions-of-a-step](engine/two-versions-of-a-step.md): One volume had slices of two versions of a step
 - [unfitting-darks-taken-as-zero](engine/unfitting-darks-taken-as-zero.md): A scan that no darks fitted got a dark level of zero
+- [unsaved-frame-fails-scan](engine/unsaved-frame-fails-scan.md): A scan failed for a frame that lost its slot
 - [unwritten-darks-outvote-real-ones](engine/unwritten-darks-outvote-real-ones.md): Darks that were never written replaced the real ones
 - [wide-porous-samples-tilt](engine/wide-porous-samples-tilt.md): The tilt of a wide porous sample was no finding
 
@@ -506,6 +508,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [addresses-of-volumes](series/addresses-of-volumes.md): The page misread addresses of volumes
 - [archived-series-stays-on-stores](series/archived-series-stays-on-stores.md): An archived series left a segment on the stores
 - [backup-at-a-series-end](series/backup-at-a-series-end.md): A series was called ended before its segments had manifests
+- [bad-frame-fails-later-volumes](series/bad-frame-fails-later-volumes.md): One bad projection failed a series' later volumes
 - [cancelled-series-erases-flats](series/cancelled-series-erases-flats.md): Cancelling a series erased acknowledged flats
 - [client-mishandles-volumes](series/client-mishandles-volumes.md): The client hung on a volume, or gave no reason
 - [commands-wait-silently-for-a-stall](series/commands-wait-silently-for-a-stall.md): Commands waited for a stalled series without a word
@@ -530,6 +533,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [long-test-series-strands-a-scan](series/long-test-series-strands-a-scan.md): A series of long test exposures held the next Dectris scan, or replaced its single flat
 - [loss-stops-rerun-of-series](series/loss-stops-rerun-of-series.md): A loss in a series stopped all of a re-run
 - [lost-frame-at-the-end-of-a-time-step](series/lost-frame-at-the-end-of-a-time-step.md): A frame that was lost at a time step's end cost a volume
+- [lost-frame-shuts-out-other-volumes](series/lost-frame-shuts-out-other-volumes.md): A lost frame shut out the volumes that did not need it
 - [lost-ledger-reorders-running-scans](series/lost-ledger-reorders-running-scans.md): A lost ledger gave a running scan's publications another order
 - [lost-ledger-strands-unfinished-scans](series/lost-ledger-strands-unfinished-scans.md): A lost ledger stranded the frames of unfinished scans
 - [old-wrong-export-is-vouched-for](series/old-wrong-export-is-vouched-for.md): A wrong export of 0.9.0 passed for a sound one

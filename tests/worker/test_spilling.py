@@ -2,6 +2,8 @@ import contextlib
 import itertools
 import os
 import random
+import tempfile
+import threading
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -10,7 +12,9 @@ import pytest
 
 from slicefarm.engine.footprint import Footprint
 from slicefarm.engine.sums_memory import SumsMemory, loaded
+from slicefarm.worker import patient_disk
 from slicefarm.worker.spilling import FiledMemory, SectorFile, scratch_bytes
+from tests.waiting import eventually
 from tests.worker.workshop import Acquisition, Workshop, declared
 
 
@@ -33,7 +37,7 @@ def test_what_is_filed_comes_back_unchanged_is_never_mapped_and_goes_with_its_ar
     assert str(tmp_path) not in Path("/proc/self/maps").read_text() and not list(tmp_path.iterdir())
     assert len(list(descriptors_in(tmp_path))) == 2
     del memory, sums, kept
-    assert not list(descriptors_in(tmp_path))
+    eventually(lambda: not list(descriptors_in(tmp_path)))
 
 
 @pytest.mark.parametrize("harm", ["zeros", "flipped bits", "lost writes", "cut off"])
@@ -75,6 +79,29 @@ async def test_the_exact_pass_of_sums_on_disk_takes_only_as_many_rows_at_a_time_
         shop.computer.add = counting
         assert await shop.finish() == made.reconstructed()
     assert 1 < max(most_rows) < 6
+
+
+@pytest.mark.parametrize(
+    ("module", "call"), [(os, "pwrite"), (os, "preadv"), (os, "pread"), (tempfile, "TemporaryFile")]
+)
+def test_a_disk_that_hangs_raises_until_it_answers_again(tmp_path, monkeypatch, module, call):
+    def use():
+        memory = FiledMemory(SectorFile.new(str(tmp_path)), str(tmp_path), SumsMemory())
+        (sums := memory.filed((2, 10)))[:] = np.ones((2, 10), np.float32)
+        return sums[:].sum(), loaded([memory.keep(b"abc")])
+
+    thawed, sound = threading.Event(), getattr(module, call)
+    with monkeypatch.context() as patch:
+        patch.setattr(module, call, lambda *some, **more: (thawed.wait(60), sound(*some, **more))[1])
+        patch.setattr(patient_disk, "_LOOK_S", 0.05)
+        try:
+            for _ in range(2):
+                with pytest.raises(OSError, match="does not answer"):
+                    use()
+        finally:
+            thawed.set()
+            eventually(lambda: not patient_disk._overdue)
+    assert use() == (20, [b"abc"])
 
 
 def test_a_folder_in_memory_or_a_missing_one_takes_nothing(tmp_path):

@@ -4,7 +4,7 @@ Rays in order touch only a thin edge of the grid, and a finished sector is not n
 has to be in memory at a time. The files have no names, and go with their arrays or with the process.
 
 Nothing on a disk is mapped. It is read into the process's own memory, and compared there with a checksum that never
-left it. So whatever the disk does shows as an `OSError`.
+left it. So whatever the disk does shows as an `OSError`, even if it hangs.
 """
 
 import contextlib
@@ -18,8 +18,7 @@ import shutil
 import tempfile
 import threading
 import time
-import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple, cast
@@ -30,6 +29,7 @@ from xxhash import xxh3_64_intdigest
 
 from slicefarm.engine.sums_memory import FiledSector, KeptSector, SumsMemory
 from slicefarm.net.memfd import memfd_create
+from slicefarm.worker.patient_disk import close_with, in_time
 
 _DISK_SHARE, _SHUNNED_S = 0.5, 600.0
 _LEAST_FILE_BYTES = 1 << 27
@@ -71,7 +71,7 @@ class Scratch:
 
     def measure(self) -> None:
         with contextlib.suppress(OSError):
-            self._size_bytes = scratch_bytes(scratch_folder(), self._share)
+            self._size_bytes = in_time(lambda: scratch_bytes(scratch_folder(), self._share))
 
     def fail(self) -> None:
         self._failed_at_s = time.monotonic()
@@ -91,7 +91,7 @@ class SectorFile:
 
     def __init__(self, descriptor: int) -> None:
         self.descriptor = descriptor
-        weakref.finalize(self, os.close, descriptor)
+        close_with(self, descriptor)
         self._view, self._end, self._lock = memoryview(b""), 0, threading.Lock()
         self._mapped: dict[int, tuple[KeptSector, Place]] = {}
 
@@ -101,11 +101,14 @@ class SectorFile:
         return cls(_nameless_file(folder) if folder else memfd_create("sectors"))
 
     def keep(self, sector: bytes, is_on_disk: bool) -> KeptSector:
+        def write() -> None:
+            _write(self.descriptor, memoryview(sector), place.start)
+
         with self._lock:
             place = Place(self._end, self._end + len(sector), xxh3_64_intdigest(sector) if is_on_disk else None)
             if not is_on_disk and place.stop > len(self._view):
                 os.ftruncate(self.descriptor, max(_LEAST_FILE_BYTES, 4 * place.stop))
-            _write(self.descriptor, memoryview(sector), place.start)
+            in_time(write) if is_on_disk else write()
             self._end, kept = place.stop, self.read(place)
             if not is_on_disk:
                 self._mapped[id(kept)] = kept, place
@@ -136,7 +139,8 @@ class _SectorOnDisk(FiledSector):
         return self.place.stop - self.place.start
 
     def read(self) -> bytes:
-        _check(sector := os.pread(self.file.descriptor, len(self), self.place.start), self.place.checksum)
+        sector = in_time(lambda: os.pread(self.file.descriptor, len(self), self.place.start))
+        _check(sector, self.place.checksum)
         return sector
 
 
@@ -146,7 +150,7 @@ class _ArrayOnDisk:
     def __init__(self, shape: tuple[int, ...], folder: str, memory: SumsMemory) -> None:
         self.size, self._block_shape, self._block_floats = math.prod(shape), shape[1:], math.prod(shape[1:])
         self._descriptor, self._memory = _nameless_file(folder), memory
-        weakref.finalize(self, os.close, self._descriptor)
+        close_with(self, self._descriptor)
         self._of_zeros = np.uint64(xxh3_64_intdigest(bytes(4 * self._block_floats)))
         self._checksums = np.full(shape[0], self._of_zeros)
 
@@ -154,8 +158,7 @@ class _ArrayOnDisk:
         checksums = self._checksums[blocks]
         floats = self._memory.empty(len(checksums) * self._block_floats).reshape(-1, *self._block_shape)
         floats[~(are_filed := checksums != self._of_zeros)] = 0
-        for run, offset in self._runs(blocks, are_filed):
-            _read(self._descriptor, floats[run].data.cast("B"), offset)
+        for run, _ in self._move(_read, floats, blocks, are_filed):
             for block, checksum in zip(floats[run], checksums[run].tolist(), strict=True):
                 _check(block.data, checksum)
         return floats
@@ -164,11 +167,25 @@ class _ArrayOnDisk:
         checksums = np.fromiter(map(xxh3_64_intdigest, floats), np.uint64)
         are_new = (checksums != self._checksums[blocks]) & (checksums != self._of_zeros)
         self._checksums[blocks] = checksums  # First, so that what a failed write leaves behind is refused.
-        for run, offset in self._runs(blocks, are_new):
-            _write(self._descriptor, floats[run].data.cast("B"), offset)
+        self._move(_write, floats, blocks, are_new)
 
     def clear(self, blocks: list[int]) -> None:
         self._checksums[blocks] = self._of_zeros
+
+    def _move(
+        self,
+        move: Callable[[int, memoryview, int], None],
+        floats: np.ndarray,
+        blocks: slice | np.ndarray,
+        marked: np.ndarray,
+    ) -> list[tuple[slice, int]]:
+        def move_all() -> None:
+            for run, offset in runs:
+                move(self._descriptor, floats[run].data.cast("B"), offset)
+
+        if runs := list(self._runs(blocks, marked)):
+            in_time(move_all)
+        return runs
 
     def _runs(self, blocks: slice | np.ndarray, marked: np.ndarray) -> Iterator[tuple[slice, int]]:
         """The marked ones of these blocks that are neighbours, with their offset in the file."""
@@ -202,8 +219,11 @@ class FiledMemory(SumsMemory):
 
 
 def _nameless_file(folder: str) -> int:
-    with tempfile.TemporaryFile(dir=folder) as file:
-        return os.dup(file.fileno())
+    def create() -> int:
+        with tempfile.TemporaryFile(dir=folder) as file:
+            return os.dup(file.fileno())
+
+    return in_time(create)
 
 
 def _write(descriptor: int, rest: memoryview, offset: int) -> None:

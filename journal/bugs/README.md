@@ -504,6 +504,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 
 ## Series and re-runs
 
+- [a-guess-searched-for-nothing](series/a-guess-searched-for-nothing.md): A re-run with a guess of the centre searched for nothing
 - [a-new-leader-undercounts-a-series](series/a-new-leader-undercounts-a-series.md): A new leader's first statuses of a series counted too few frames
 - [addresses-of-volumes](series/addresses-of-volumes.md): The page misread addresses of volumes
 - [archived-series-stays-on-stores](series/archived-series-stays-on-stores.md): An archived series left a segment on the stores

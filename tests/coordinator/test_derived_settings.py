@@ -178,6 +178,16 @@ def test_a_found_centre_outlasts_sweeps_that_try_others(sweep):
         earlier = Scan("g/c", source.header, settings, {}, stored)
 
 
+def test_a_guess_alone_makes_a_rerun_search_again():
+    source, guess = saved("g/a", TURN), Rerun(center_guess=45)
+    settings, origin = plan_rerun(source, Rerun(center=42))
+    assert not keeps_center(Scan("g/b", source.header, settings, {}, origin), guess)
+    for asked in guess, origin.then(guess):
+        settings, _ = plan_rerun(source, asked)
+        assert (settings.center, settings.center_guess) == (None, 45)
+    assert plan_rerun(source, Rerun(center=42, center_guess=45))[0].center == 42
+
+
 def test_a_rerun_takes_no_flats_that_were_flipped_otherwise():
     source = saved("g/a", replace(TURN, notes=(f"The detector is flipped upside down, {FLIPPED_BACK}.",)))
     with pytest.raises(Problem, match="may be mirrored"):

@@ -253,6 +253,11 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
         off: dict[str, object] = {name: None for name in CORRECTIONS if getattr(self, name) in ((), "average", 0)}
         return msgspec.structs.replace(self, **off | ({"remove_rings": True} if "ring_method" in off else {}))
 
+    @property
+    def searches_anew(self) -> bool:
+        """A guess alone takes away any earlier centre."""
+        return self.center_guess is not None and self.center is None
+
     def then(self, later: "Rerun") -> "Rerun":
         """What a re-run of this re-run asks of the original. Rows and frames keep the original's numbers."""
         recipe, sweep, row_range = given(self), later.sweep, later.row_range
@@ -264,6 +269,8 @@ class Rerun(Changes, frozen=True, kw_only=True, omit_defaults=True, forbid_unkno
             recipe = {
                 name: value for name, value in recipe.items() if name not in COUNTING["flats"] + COUNTING["darks"]
             }
+        if later.searches_anew:
+            recipe.pop("center", None)
         if self.remove_rings is False and not self.ring_strength and later.remove_rings:
             recipe["ring_strength"] = 1.0  # The original's was dropped, but leaving it out would bring it back.
         if self.remove_rings is False and not self.ring_method and (later.remove_rings or later.ring_strength):

@@ -59,6 +59,8 @@ def plan_rerun(
     kept = _center_of(centered) if centered else None
     if kept and not (asked.sweep and asked.sweep.moves_center):
         settings = replace(settings, center=kept.center, center_guess=kept.guess)
+    elif asked.searches_anew:
+        settings = replace(settings, center=None)
     elif not _moves_center(asked, source, lender is not None):
         settings = replace(
             settings, center=source.volume_settings.center, center_guess=source.volume_settings.center_guess
@@ -178,7 +180,7 @@ def _moves_center(asked: Rerun, scan: Queued, has_other_flats: bool) -> bool:
     tilts = "tilt_deg" in given(asked) or (asked.sweep and asked.sweep.moves_center)
     maps = [(getattr(asked, name), getattr(scan.declared, name) or ()) for name in ("shifts_px", "distortion")]
     maps += [(asked.helical_rows_per_turn, scan.declared.helical_rows_per_turn or 0)]
-    moves = tilts or any(new not in (None, old) for new, old in maps)
+    moves = tilts or asked.searches_anew or any(new not in (None, old) for new, old in maps)
     return bool(has_other_flats or asked.angles_deg or moves or _takes_other_projections(asked, scan))
 
 

@@ -81,9 +81,9 @@ def test_volumes_with_an_unreadable_frame_let_the_others_pass_and_are_made_when_
 
     stage, series = overlapping()
     segment = stage.farm.catalog.in_memory(inner_id(series.id, Kind.FRAMES, 0))
-    stage.farm.losses.found(segment, ["projections/70"] * is_lost, [])
-    work(stage, series, 40, [70], block)
-    assert (series.state, series.status().final_volumes) == ("reconstructing", without(70))
+    stage.farm.losses.found(segment, ["projections/70", "projections/110"] * is_lost, [])
+    work(stage, series, 60, [70, 110], block)
+    assert (series.state, series.status().final_volumes) == ("reconstructing", without(70, 110))
     assert BLOCKED in stage.farm.statuses.of(series).warnings
     stage.farm.losses.found(segment, [], [])
     work(stage, series, 15)

@@ -2,7 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 import pytest
 from aiohttp.test_utils import make_mocked_request
@@ -201,7 +201,7 @@ async def test_what_older_nodes_would_get_wrong_waits_until_the_upgrade_is_final
     }[what]
     request = make_mocked_request("PUT", "/", match_info={"group": "g", **names})
     async with next_term(stage) as term, node_session(stage.config) as session:
-        term.stores = SimpleNamespace(session=session)
+        term.stores, term.manifests.write_sidecar = SimpleNamespace(session=session), AsyncMock()
         with patch("slicefarm.coordinator.api.public.read_json", return_value=body):
             with pytest.raises(Problem, match="slicefarm finalize"):
                 await handler(term, request)

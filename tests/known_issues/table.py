@@ -115,6 +115,9 @@ OPEN_BUGS = {
         Plain("test_sharing.py::test_a_scan_that_fits_if_its_frames_come_in_order_is_accepted"),
         *long_shared("brink/scan_that_fits_is_refused"),
     ],
+    "Ring removal with shifts waits for the centre": [
+        Plain("test_corrections.py::test_ring_removal_behind_shifts_needs_a_searched_centre_only_to_close"),
+    ],
     "Warm re-runs can fetch again": long_shared("ahead/rerun_fetches_kept_frames"),
     "A caller that stops sending gets no answer": [Shared("specs/http_answers_break_the_rfcs")],
     "Memory can leak": [

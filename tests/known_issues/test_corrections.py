@@ -1,11 +1,13 @@
-"""Where two ways of summing a scan differ by more than its rounding may."""
+"""Where two ways of summing a scan differ by more than its rounding may, or a correction has a long tail."""
 
 import numpy as np
 from msgspec.structs import replace
 
 from slicefarm import engine
+from slicefarm.model.sectors import in_sectors
 from tests.engine.steps.scans import SMALL, Held, error
 from tests.engine.steps.test_properties import PHASE, hard_scan
+from tests.engine.steps.test_tails import as_found, in_a_beam, streamed
 from tests.known_issues.expecting import open_bug, the_bug
 
 
@@ -38,3 +40,13 @@ def test_beside_bad_pixels_a_half_acquisition_with_closing_flats_is_as_with_shif
         plain, same = (scan.volume(threads, **recipe, shifts_px=it) for it in ([], np.zeros((240, 2))))
     with the_bug():
         assert error(plain, same) < 0.01
+
+
+@open_bug
+def test_ring_removal_behind_shifts_needs_a_searched_centre_only_to_close():
+    settings = as_found(scan := in_a_beam(0, False), "drift")
+    assert settings.remove_rings and in_sectors(settings.changed({"center": settings.center}))
+    with the_bug(), engine.Threads(2) as threads:
+        assert in_sectors(settings)
+        closed, early = streamed(scan, settings, threads)
+        assert early > 1 and all(closed)

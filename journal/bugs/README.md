@@ -491,6 +491,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [results-did-not-name-their-angles](recovery/results-did-not-name-their-angles.md): A result did not name its angles, nor a centre its frames
 - [rival-hides-a-frame](recovery/rival-hides-a-frame.md): An unanswered rival hid an acknowledged frame from `rebuild`
 - [running-at-backup-archived-since](recovery/running-at-backup-archived-since.md): A scan that was running in the ledger's backup was called lost, though the archive had all of it
+- [second-restores-and-revived-reruns](recovery/second-restores-and-revived-reruns.md): Second restores changed names, and revived re-runs got other lengths
 - [slow-clock-at-a-restore](recovery/slow-clock-at-a-restore.md): A slow clock at a restore erased frames, and renumbered publications
 - [slow-disks-skip-receipts-and-marks](recovery/slow-disks-skip-receipts-and-marks.md): A slow disk made a node skip its receipts and its mark
 - [trial-calls-joined-nodes](recovery/trial-calls-joined-nodes.md): A trial called the nodes that had joined its original

@@ -40,6 +40,9 @@ OPEN_BUGS = {
         Plain("test_copies.py::test_events_get_higher_numbers_after_a_second_loss_under_a_slower_clock"),
         Plain("test_copies.py::test_the_archive_takes_a_ledger_for_its_own_after_a_second_loss_under_a_slower_clock"),
     ],
+    "An upgrade can hold back a running scan": [
+        Plain("test_copies.py::test_a_scan_is_not_held_back_if_a_leader_of_0_11_outlived_the_loss_and_then_rebuilt"),
+    ],
     "A restore brings back old drains": [
         Plain("test_copies.py::test_a_rebuild_does_not_leave_workers_with_the_drains_that_they_had_at_the_backup"),
     ],

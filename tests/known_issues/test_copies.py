@@ -4,7 +4,8 @@ from slicefarm.archive.identity import Owner, _has_forked
 from slicefarm.coordinator.core.indexes import Indexes
 from slicefarm.ledger.places import Mark, Places
 from slicefarm.ledger.protocol import loss_record
-from slicefarm.model.records import LOSS_KEY
+from slicefarm.model.epochs import Epoch
+from slicefarm.model.records import LOSS_KEY, REBUILT_KEY, Header
 from tests.coordinator.stage import Stage, settings
 from tests.known_issues.expecting import open_bug, the_bug
 from tests.system.test_lasting_order import listed_after_a_rebuild, listed_while_no_store_writes
@@ -50,3 +51,11 @@ def test_a_rebuild_does_not_leave_workers_with_the_drains_that_they_had_at_the_b
     assert stage.rows("w1")
     with the_bug():
         assert stage.rows("w0")
+
+
+@open_bug
+def test_a_scan_is_not_held_back_if_a_leader_of_0_11_outlived_the_loss_and_then_rebuilt():
+    """That leader wrote the epoch that it had begun with into the scan's header, and as the one that is rebuilt."""
+    epoch = Epoch.found_in({LOSS_KEY: loss_record(), REBUILT_KEY: Epoch(0).encode()})
+    with the_bug():
+        assert not epoch.holds_back(Header("ab", "active", 1, "engine"), None)

@@ -15,10 +15,10 @@ from checker.sim import restoring
 from checker.sim.rebuilding import back_up, lose_the_ledger
 from checker.sim.rig import Rig
 from slicefarm.blobs.sidecars import latest_declaration, pack_declaration
-from slicefarm.coordinator.upkeep import reviver
+from slicefarm.coordinator.upkeep import rebuilder, reviver
 from slicefarm.model.acquisitions import successor
 from slicefarm.model.changes import MEMBERS_KEY, Changes, Nodes
-from slicefarm.model.errors import Problem
+from slicefarm.model.errors import Problem, unavailable
 from slicefarm.model.recipe import Rerun
 from slicefarm.model.records import Header
 from slicefarm.model.scan import ScanSettings
@@ -284,3 +284,34 @@ async def test_slices_that_were_archived_since_the_backup_are_not_called_lost():
         for _ in range(100):
             await asyncio.sleep(0.1)
             assert not (await client.status("g/a")).lost
+
+
+@pytest.mark.parametrize("fate", ["archive", "delete"])
+@simulated()
+async def test_a_name_that_was_used_again_before_a_rebuild_stays_with_the_later_scan(fate):
+    async with running() as (rig, client):
+        await begin(client, 24)
+        await client.wait("g/a")
+        await getattr(client, fate)("g/a")
+        await asyncio.sleep(8)
+        await restore(rig)
+        await begin(client, 3)
+        await client.rebuild()
+        await restore(rig)
+        assert not (await client.rebuild()).renamed
+        assert (await client.status("g/a")).saved_frames == 4
+
+
+@simulated()
+async def test_an_incomplete_rerun_waits_for_the_archive_and_comes_back_with_its_own_length():
+    async with running() as (rig, client):
+        await begin(client, 13, SERIES)
+        await asyncio.sleep(6)
+        rig.pause("worker-0")
+        await client.rerun("g/a", "again", Rerun(incomplete=True))
+        await send(client, OWN, range(13, 24))
+        await restore(rig)
+        with mock.patch.object(rebuilder._Rebuilder, "_list_archive", side_effect=unavailable("It is away.")):
+            assert len((await client.rebuild()).lacking) == 2
+        assert not (await client.rebuild()).lacking
+        assert (await client.wait("g/again")).volumes == 1

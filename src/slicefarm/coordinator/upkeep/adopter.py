@@ -70,6 +70,8 @@ class Adopter:
         if not series and name != found.label.name:
             self._farm.upkeep.scan_renamed(scan)
             self._progress.renamed[name] = found.label.name
+            if scan.header.in_archive:  # No audit would come to it for a long time.
+                await self._term.manifests.relabel(scan)
         await self._term.settle()
         self._progress.returned += not series
 

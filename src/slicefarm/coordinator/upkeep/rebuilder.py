@@ -105,7 +105,9 @@ class _Rebuilder:
         told = {it for some in (rejoiner.tombstones, *tombstones.values()) for it in some}
         graves = {it.scan_id: it for it in told if it.deleted_at}
         in_use = [it for it in graves.values() if self._users_of(it.scan_id)]  # Those re-runs may have completed.
-        await self._bury_all(it for it in graves.values() if it not in in_use)
+        in_ledger = {it.id for it in (await term.history.named({it.scan_id for it in told})).values()}
+        await self._bury_all(it for it in graves.values() if it.scan_id in in_ledger and it not in in_use)
+        forgotten = [it for it in graves.values() if it.scan_id not in in_ledger]
         folders = set[str]().union(*(await self._ask_all(self._stores.list_scans)).values())
         if self._farm.config.archive_dir:
             async with self._containing(_ARCHIVE):
@@ -115,8 +117,11 @@ class _Rebuilder:
         folders = (folders | self._archived) - buried
         if _ARCHIVE not in self._progress.lacking:  # A tombstone with no moment counts only if nothing contradicts it.
             spoken_for = graves.keys() | map(outer_id, folders)
-            await self._bury_all(it for it in told if it.scan_id not in spoken_for)
+            undated = [it for it in told if it.scan_id not in spoken_for]
+            await self._bury_all(it for it in undated if it.scan_id in in_ledger)
+            forgotten += [it for it in undated if it.scan_id not in in_ledger]
         await self._adopt_in_turn(folders)
+        await self._bury_all(forgotten)  # Only now, since a name may have been used again after an earlier loss.
         await self._bury_all(it for it in in_use if not self._may_lack_a_user_of(it.scan_id))
         await term.series.claim_folders(buried)  # So that a deleted series' segments are erased too.
         await self._archive_again()
@@ -255,6 +260,9 @@ class _Rebuilder:
         steps: list[Callable[[str, set[str]], Awaitable[None]]] = [reviver.revive, reviver.publish_again]
         if {*self._progress.lacking} <= self._folders:  # Otherwise the archive or a store may have more of any.
             steps.append(lambda scan_id, _: let_go(self._term, scan_id))
+        else:
+            for scan_id in reruns:
+                self._progress.lack(scan_id, "It is a re-run, and waits for all that may hold its frames.")
         for step, (scan_id, own) in itertools.product(steps, by_scan.items()):
             if {scan_id, *own}.isdisjoint(self._progress.lacking):
                 async with self._containing(scan_id):
@@ -356,7 +364,7 @@ class _Rebuilder:
                     found.append(Found(labelled[0], manifest, how_far(labelled[1])))
             except Problem as problem:
                 doubt = problem.detail
-        fullest = max(found, key=lambda each: each.how_far, default=None)
+        fullest = max(found, key=lambda it: (it.how_far, it.label.name.endswith(f"~{scan_id}")), default=None)
         if fullest and fullest.label.cluster in self._archived - {self._stores.archive_identity}:
             self._progress.left[scan_id] = "It belongs to another cluster that shares the archive."
             return None

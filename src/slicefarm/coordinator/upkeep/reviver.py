@@ -102,7 +102,7 @@ class Reviver:
         is_taken, settings = await term.entry(declaration.name), upgraded_settings(header, declaration.settings, None)
         name = name_if_taken(declaration.name, header.id) if is_taken else declaration.name
         scan = new_scan(name, header, settings, declaration.origin)
-        if scan.origin and not await self._borrow_frames(scan):
+        if scan.origin and not await self._borrow_frames(scan, declaration.end):
             return None
         if not (scan.origin or await hold_back(term, header.id)) or await term.entry(name):
             raise unavailable(f"Another scan has the name {name!r}.")
@@ -113,7 +113,7 @@ class Reviver:
             self._progress.renamed[name] = declaration.name
         return name
 
-    async def _borrow_frames(self, rerun: Queued) -> bool:
+    async def _borrow_frames(self, rerun: Queued, end: int | None) -> bool:
         source, lender = await self._term.sources_of(rerun)
         if not isinstance(source, Queued) or not isinstance(lender, Queued | None):
             return False
@@ -124,7 +124,7 @@ class Reviver:
         if isinstance(source, Series) and rerun.origin and rerun.origin.asked.incomplete:
             await self._term.series.learn_all_gaps(source)
         rerun.borrow_frames(source, lender)
-        if isinstance(rerun, Series) and (length := rerun.borrowed_length) is not None:
+        if isinstance(rerun, Series) and (length := rerun.borrowed_length if end is None else end) is not None:
             rerun.end_at(length)
         return True
 

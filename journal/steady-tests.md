@@ -130,3 +130,8 @@ Not tried: a load of syncs on the disk.
 | Four more, by reading | 50 tries without a pause, a trailing count, a listener's wait that began before the send, earlier tests' garbage in an RSS | Mended |
 
 Nothing else failed in: 542 tests of bridges with the bridge or pytest stopped for up to 1.5 s (but one: a bridge rightly hangs up if the test's detector stands still for 1 s, which is left), 221 new tests under `tests.delays`, 31 with coordinators stopped for up to 2.2 s, the real etcd's campaign 12 times with its members stopped, and 7,350 runs of the 232 asynchronous tests that draw random numbers.
+
+## A trial of moving system tests in bulk
+
+308 tests of `tests/system` take only fixtures that the simulator has. `@simulated()` was put on each with its body unchanged, and the run was stopped after 379 cases: 217 passed, and 162 failed.
+None was moved. Nobody had yet checked that those which pass cover the same lines, or found why the others fail.

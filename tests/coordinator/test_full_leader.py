@@ -10,6 +10,8 @@ from slicefarm.coordinator.core.admitting.forecast import Forecast
 from slicefarm.model.errors import Problem
 from slicefarm.model.scan import ScanSettings
 from tests.coordinator.stage import Stage, kestrel, settings
+from tests.coordinator.test_series_admission import series as series_settings
+from tests.coordinator.test_series_endings import send
 from tests.coordinator.world import in_no_time, world_of
 from tests.plans import STATED
 
@@ -130,3 +132,17 @@ def test_a_scan_that_is_far_behind_gets_no_rival_for_a_busy_leader(waited_s, bus
     stage.wait(waited_s)
     works(stage, busy, busy)
     assert ("behind its forecast" in str(refusal(stage))) == is_refused
+
+
+@pytest.mark.parametrize(
+    ("deadline_s", "busy", "gives_way"), [(86_400, 0.5, True), (86_400, 0.1, False), (60, 0.5, False)]
+)
+def test_a_series_without_a_deadline_gives_way_before_the_leader_would_refuse_others(deadline_s, busy, gives_way):
+    stage = Stage()
+    series = stage.accept("g/a", series_settings(10, rows=2, columns=16, fps=100, stride=1, deadline_s=deadline_s))
+    works(stage, busy, busy)
+    send(stage, series, range(100))
+    stage.save(series, ["flats/0"])
+    stage.settle()
+    stage.wait(0.5)
+    assert (len(series.open) == 2) if gives_way else (len(series.open) > 16)

@@ -33,3 +33,7 @@ With 99 open scans, another group's scan is accepted in 44 ms, from 400. A leade
 A facility's leader now refuses at 60%, where one run had kept its deadlines at 79%. That was not measured.
 
 **Test.** `tests/coordinator/test_full_leader.py`.
+
+**A bug in the fix.** A model testing it from outside re-ran a series with no deadline. That ran flat out and filled the leader, so 15 of 20 tiny scans of another group were refused.
+Such a series now opens fewer volumes as the leader fills. A switch at 40% still refused 1 of 20, since each release opened a burst. A slope from 20% to 40% refused none, in one run on less crowded cores.
+`test_a_series_without_a_deadline_gives_way_before_the_leader_would_refuse_others` shows it.

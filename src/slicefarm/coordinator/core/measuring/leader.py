@@ -4,6 +4,7 @@ from slicefarm.coordinator.core.measuring.flows import Flows
 
 FULL = 0.6
 """Of the thread. The rest is for the ends of the accepted scans, and for a fault."""
+_GIVING_WAY, _GIVEN_WAY = 0.2, 0.4
 _WITH_OVERHEADS = 2.5
 """Ticks and nodes' calls take about so many times their own CPU time, with their messages and writes."""
 _LEAST_SHARE = 0.1
@@ -37,3 +38,7 @@ class LeaderLoad:
         accepting = self._flows["accepting"] * (_WITH_OVERHEADS if share < FULL else 1)
         needed = (_WITH_OVERHEADS * self._flows["for_scans"] + accepting) / share
         return min(self._flows["runnable"], needed) if scans else 0
+
+    def pace_without_deadline(self, scans: int) -> float:
+        """As a share of the full pace. At that, a series' re-run would fill the thread and keep other scans out."""
+        return min(1, max(0, (_GIVEN_WAY - self.busy(scans)) / (_GIVEN_WAY - _GIVING_WAY)))

@@ -142,6 +142,8 @@ class Volumes:
             return 1
         workers, settings = self._fleet.workers_in_use(), series.volume_settings
         most = min(_MOST_OPEN, _OPEN_A_WORKER * len(workers), 1 + AHEAD_S * volumes_per_s(series, workers))
+        if not series.has_deadline:
+            most *= self._fleet.meters.leader.pace_without_deadline(len(self._catalog.open))
         return max(2, min(most, _MOST_OPEN_RECORDS // (settings.frames + settings.slices)))
 
     def _open_put_off(self, series: Series, room: float) -> None:

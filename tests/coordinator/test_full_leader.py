@@ -139,7 +139,9 @@ def test_a_scan_that_is_far_behind_gets_no_rival_for_a_busy_leader(waited_s, bus
 )
 def test_a_series_without_a_deadline_gives_way_before_the_leader_would_refuse_others(deadline_s, busy, gives_way):
     stage = Stage()
-    series = stage.accept("g/a", series_settings(10, rows=2, columns=16, fps=100, stride=1, deadline_s=deadline_s))
+    series = stage.accept(
+        "g/a", series_settings(10, rows=2, columns=16, fps=100, window=20, stride=1, deadline_s=deadline_s)
+    )
     works(stage, busy, busy)
     send(stage, series, range(100))
     stage.save(series, ["flats/0"])

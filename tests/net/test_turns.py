@@ -17,6 +17,7 @@ def clock(monkeypatch):
     """Work takes only the time that a test adds."""
     clock = types.SimpleNamespace(now_s=0.0, thread_time=lambda: clock.now_s, monotonic=lambda: clock.now_s)
     monkeypatch.setattr(turns, "time", clock)
+    monkeypatch.setattr("slicefarm.net.cores.time", clock)
     return clock
 
 

@@ -61,7 +61,7 @@ def test_the_manual_s_step_is_installed_and_runs(installed, start_farm, tmp_path
     (info / "entry_points.txt").write_text("\n".join([f"[{group}]", *map(" = ".join, entries.items())]))
     done = [slicefarm(*command) for command in commands]
     assert not [it.stderr for it in done if it.returncode]
-    assert "`slicefarm rerun --step`" in "".join(it.stdout for it in done)
+    assert "`slicefarm rerun --step level:columns=NUMBER`" in "".join(it.stdout for it in done)
     for values in ("4,8", "5,6"):  # A finer sweep shares the folder, although the step's time is never the same.
         succeeds(*commands[0], "--out", "sweep.npy", "--sweep", "3", "--vary", f"steps.level.columns={values}")
     succeeds("export", "g01/rock", "rock.h5")

@@ -4,7 +4,7 @@ import hashlib
 import io
 import time
 import types
-from collections.abc import Awaitable, Generator
+from collections.abc import Awaitable, Callable, Generator
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -16,24 +16,36 @@ class Stopwatch:
     def __init__(self) -> None:
         self.total_s = 0.0
 
-    @types.coroutine
-    def timing(self, work: Awaitable[T]) -> Generator[Any, None, T]:
+    def timing(self, work: Awaitable[T]) -> Awaitable[T]:
         """This is `await work`. What other tasks do meanwhile does not count."""
-        steps, error = work.__await__(), None
-        while True:
-            began_s = time.thread_time()
-            try:
-                awaited = steps.throw(error) if error else steps.send(None)
-            except StopIteration as end:
-                result: T = end.value
-                return result
-            finally:
-                error = None
-                self.total_s += time.thread_time() - began_s
-            try:
-                yield awaited
-            except BaseException as thrown:
-                error = thrown
+        return in_timed_steps(work, self._add)
+
+    def _add(self, took_s: float) -> None:
+        self.total_s += took_s
+
+
+@types.coroutine
+def in_timed_steps(
+    work: Awaitable[T], charge: Callable[[float], None], wait: Callable[[], Awaitable[None]] | None = None
+) -> Generator[Any, None, T]:
+    """This is `await work`, with a charge for each step's CPU time, and perhaps a wait before the next."""
+    steps, error = work.__await__(), None
+    while True:
+        began_s = time.thread_time()
+        try:
+            awaited = steps.throw(error) if error else steps.send(None)
+        except StopIteration as end:
+            result: T = end.value
+            return result
+        finally:
+            error = None
+            charge(time.thread_time() - began_s)
+        try:
+            yield awaited
+            if wait:
+                yield from wait().__await__()
+        except BaseException as thrown:
+            error = thrown
 
 
 def thread_runnable_s() -> float:

@@ -15,8 +15,7 @@ import heapq
 import itertools
 import re
 import time
-import types
-from collections.abc import Awaitable, Callable, Generator
+from collections.abc import Awaitable, Callable
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeVar
@@ -25,6 +24,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from slicefarm.model.errors import Problem, unavailable
+from slicefarm.net.cores import in_timed_steps
 from slicefarm.net.server import GROUP, ROLE, bearer_token, problem_response
 
 T = TypeVar("T")
@@ -108,31 +108,16 @@ class Turns:
             raise unavailable("The coordinator is busy with other requests of this group.")
         before = ON_BEHALF_OF.set(group or "")
         try:
-            return await self._in_steps(lane, arrival, begin().__await__())
+            return await in_timed_steps(
+                begin(), lambda took_s: self._charge(lane, took_s), lambda: self._wait(lane, arrival)
+            )
         finally:
             ON_BEHALF_OF.reset(before)
 
-    @types.coroutine
-    def _in_steps(self, lane: _Lane, arrival: int, steps: Generator[Any, None, T]) -> Generator[Any, None, T]:
-        """This is `yield from steps`, with a charge for each step and a wait after it."""
-        error: BaseException | None = None
-        while True:
-            began_s = time.thread_time()
-            try:
-                awaited = steps.throw(error) if error else steps.send(None)
-            except StopIteration as end:
-                result: T = end.value
-                return result
-            finally:
-                error = None
-                if (took_s := time.thread_time() - began_s) > _LONGEST_REST_S:
-                    self._all_rest_until = asyncio.get_running_loop().time() + _REST_OF_ALL_S
-                self._share(lane).spent_s += took_s * len(self._shares)
-            try:
-                yield awaited
-                yield from self._wait(lane, arrival).__await__()
-            except BaseException as thrown:
-                error = thrown
+    def _charge(self, lane: _Lane, took_s: float) -> None:
+        if took_s > _LONGEST_REST_S:
+            self._all_rest_until = asyncio.get_running_loop().time() + _REST_OF_ALL_S
+        self._share(lane).spent_s += took_s * len(self._shares)
 
     async def _wait(self, lane: _Lane, arrival: int) -> None:
         woken = False

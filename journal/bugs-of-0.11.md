@@ -7,7 +7,7 @@ Each bug's story is under [bugs](bugs/README.md). Open ones have [a known issue]
 
 | Issue | State | What is left |
 |---|---|---|
-| 87, restores | Open. All First rows are fixed | A23, A39. 1,000 seeds of the new scenario, the scripts' controls, the leads on racks and S3, and the tooth and the pin through a restore |
+| 87, restores | Open. All First rows are fixed | A23, A39, and two comparisons of clocks. 1,000 seeds of the new scenario (24 ran), four distinct bugs of fa44c2a7 found by it, the scripts' controls, the leads on racks and S3, and the tooth and the pin through a restore |
 | 88, corrections | Open. All First rows are fixed, but for A18 | A20, A22, `--like` across flips. Long runs of the property tests on new seeds, and the tails' times |
 | 89, senders and exports | Open. All First rows are fixed | Two of A25's three faults, a few leads, and a timed fly scan |
 | 90, requests that stop nodes | Open. All First rows are fixed, but A29 only in part | A29, A34, A54, half-closed callers. The fuzzing of shifts and lenses, the simulator's check for leftovers, full disks, 16,384 columns and floods of readers |
@@ -34,7 +34,7 @@ Tests are under `tests/`. "Script" means that only the outside script shows the 
 | `lasting/restore_forgets_reruns_and_empty_scans`, A4 | Fixed | The same |
 | `lasting/restore_before_finalize_loses_measured_frames` | Changed. The script was not run | `coordinator/test_rebuilding.py` |
 | A23, publications renumbered | Not reached | Expected failure |
-| A39, a restore brings back a drain | Not reached | A39_TEST |
+| A39, a restore brings back a drain | Not reached | Expected failure |
 | `upkeep/restore_finalises_the_upgrade` | Fixed | `upgrade/test_restored_version.py` |
 | A5, a manifest with one copy in the archive | Changed. It was never reproduced | None that fails without the change |
 | `upkeep/upgraded_step_stops_all_recomputing` | Fixed | `coordinator/test_trials.py` |
@@ -122,13 +122,18 @@ Tests are under `tests/`. "Script" means that only the outside script shows the 
 | `watch` drops the namesake of a followed scan | Fixed | `system/test_watching.py` |
 | A series' re-run with no deadline kept other groups out | Fixed | `coordinator/test_full_leader.py` |
 | A member counts as a spare while the other two share a lossy path | Not reached | Expected failure |
-LATE_ROWS
+| A second restore swapped names, or gave one to an old deletion: two finds | Fixed | `system/test_restoring.py` |
+| A revived re-run came back too short or too long: two finds | Fixed | The same |
+| An upgrade holds back a running scan, if a leader of 0.11.0 outlived a loss | Open. The fix for A2 causes it, and stays, since A2 lost frames | Expected failure |
+| Event numbers and the archive's identity after a second loss under a slower clock | Not reached. It was found by reading | Expected failures |
+| Ring removal with shifts waits for a searched centre | Open. The fix for erased walls causes it | Expected failure |
 
 ## What the fixes cost
 
 None of these has been timed against fa44c2a7 yet.
 
 - Each commit of frames has one more comparison. Accepting a scan writes to two stores, and waits up to 1 s for that.
+- Each batch of a worker's scratch I/O starts a thread.
 - Shifts with ring removal and a searched centre are summed only after the last frame.
 - A leader refuses at 60% of its thread. Of 300 tiny scans in 25 s, a whole core takes 232. A series gets about 400 volumes a second.
 - A Bluesky run with files starts a reader's process, and its pixels cross a pipe.

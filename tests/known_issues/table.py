@@ -100,6 +100,9 @@ OPEN_BUGS = {
         *long_shared("leads/a32_sick_etcd_leader_beside_restart leads/a50_slow_disk_under_etcd_leader"),
         *long_shared("leads/a52_stalls_of_all_stores_repeat_frames"),
     ],
+    "A lossy path between two ledger members goes unnoticed": [
+        Plain("test_spares.py::test_a_member_is_no_spare_while_the_path_between_the_other_two_loses_packets"),
+    ],
     "The largest requests hold up the leader": long_shared("brink/one_sweep_of_a_long_helix_blocks_the_leader"),
     "Crowded cores slow a takeover": [
         Plain(

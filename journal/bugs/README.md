@@ -418,6 +418,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [late-upgraded-member-never-rejoins](ledger/late-upgraded-member-never-rejoins.md): A ledger member that the upgrade had missed never rejoined
 - [leader-leaves-for-a-standby-out-of-reach](ledger/leader-leaves-for-a-standby-out-of-reach.md): The leader could leave for a standby that was out of reach
 - [losing-a-vote-stalls-the-ledger](ledger/losing-a-vote-stalls-the-ledger.md): Taking a dead machine's vote stalled the ledger
+- [lossy-pair-counts-as-spare](ledger/lossy-pair-counts-as-spare.md): A member counts as a spare while the other two share a lossy path
 - [moved-ledger-crashes-the-others](ledger/moved-ledger-crashes-the-others.md): One node with another configuration stopped the sound ones
 - [old-secret-standby-stops-stores](ledger/old-secret-standby-stops-stores.md): A standby with an old secret made the stores and workers exit
 - [older-ledger-served-first](ledger/older-ledger-served-first.md): A ledger that had gone back was served to whoever called first

@@ -19,6 +19,7 @@ MOSTLY_NUMPY = (
     *("test_advice.py", "test_beam_change.py", "test_center.py", "test_check.py", "test_footprint.py"),
     *("test_limits.py", "test_mixups.py", "test_partial_turns.py", "test_periodic.py", "test_resampling.py"),
     *("test_rings.py", "test_tilt_sweep.py", "steps/test_pairs.py"),
+    *("steps/test_helix_costs.py", "steps/test_hosts.py", "steps/test_properties.py", "steps/test_true_rings.py"),
 )
 """Slow under the sanitizers, so they run there only with SLICEFARM_LONG=1."""
 SELECTION = "not (algotom or footprint_covers or test_half_acquisition and (centre_is_found or find_the_centre))"

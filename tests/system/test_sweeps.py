@@ -75,7 +75,7 @@ def test_the_commands_sweep_and_take_angles_and_flats_as_reconstruct_does(farm, 
     farm.run(lender := random_scan(rows=30, flats=3, darks=1))
     optics, cluster = ["--energy-kev=20", "--distance-mm=50", "--pixel-size-um=2"], ["--cluster", farm.file]
     done = slicefarm("sweep", scan.name, "--paganin", "100,300,1000", *optics, *cluster, "--out", tmp_path / "p")
-    assert "`slicefarm rerun --paganin`" in done.stdout, done.stderr
+    assert "`slicefarm rerun --paganin NUMBER`" in done.stdout, done.stderr
     assert sorted(path.name for path in (tmp_path / "p").glob("*.png")) == [
         f"paganin_000{n}.png" for n in ("0100", "0300", "1000")
     ]

@@ -121,6 +121,7 @@ Tests are under `tests/`. "Script" means that only the outside script shows the 
 | The flats' exposure in followed files, lent flats and exported frames | Fixed | `coordinator/test_derived_settings.py`, `sources/test_facts.py` |
 | `watch` drops the namesake of a followed scan | Fixed | `system/test_watching.py` |
 | A series' re-run with no deadline kept other groups out | Fixed | `coordinator/test_full_leader.py` |
+| A stretch of bad volumes starves the sound ones after it | Not reached | Expected failure |
 | A member counts as a spare while the other two share a lossy path | Not reached | Expected failure |
 | A second restore swapped names, or gave one to an old deletion: two finds | Fixed | `system/test_restoring.py` |
 | A revived re-run came back too short or too long: two finds | Fixed | The same |

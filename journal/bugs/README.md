@@ -355,6 +355,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [good-scans-blamed-for-their-angles](files/good-scans-blamed-for-their-angles.md): Good scans were refused for their angles, and the report misnamed tilts
 - [growing-dataset-hides-a-missing-source](files/growing-dataset-hides-a-missing-source.md): A virtual dataset that may grow hid a missing source
 - [idle-writer-gets-the-file-refused](files/idle-writer-gets-the-file-refused.md): A writer whose turn never came gets the file refused
+- [like-across-flips](files/like-across-flips.md): `--like` passes a flipped scan's centre to an unflipped one
 - [list-one-off-shifts-angles](files/list-one-off-shifts-angles.md): A list of angles for all frames shifts every angle if it ends one off
 - [lists-read-as-fill-values](files/lists-read-as-fill-values.md): Angles and keys were zeros where nothing was written
 - [long-day-grows](files/long-day-grows.md): Memory, open files and tails grow over a long day
@@ -512,6 +513,7 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [archived-series-stays-on-stores](series/archived-series-stays-on-stores.md): An archived series left a segment on the stores
 - [backup-at-a-series-end](series/backup-at-a-series-end.md): A series was called ended before its segments had manifests
 - [bad-frame-fails-later-volumes](series/bad-frame-fails-later-volumes.md): One bad projection failed a series' later volumes
+- [bad-stretch-starves-a-series](series/bad-stretch-starves-a-series.md): A stretch of bad volumes starves the sound ones after it
 - [cancelled-series-erases-flats](series/cancelled-series-erases-flats.md): Cancelling a series erased acknowledged flats
 - [client-mishandles-volumes](series/client-mishandles-volumes.md): The client hung on a volume, or gave no reason
 - [commands-wait-silently-for-a-stall](series/commands-wait-silently-for-a-stall.md): Commands waited for a stalled series without a word
@@ -723,6 +725,5 @@ The areas are rough. `python -m journal.bugs.index` writes this list.
 - [unreadable-manifest-taken-for-damaged](upkeep/unreadable-manifest-taken-for-damaged.md): A manifest that the archive did not give was taken for damaged
 - [up-after-new-secret-cannot-archive](upkeep/up-after-new-secret-cannot-archive.md): After a change of secret, `up` made an archive that the cluster refused
 - [upgraded-step-stops-all-recomputing](upkeep/upgraded-step-stops-all-recomputing.md): Lost slices of an upgraded step kept all others from being recomputed
-- [upgraded-step-stops-recomputing](upkeep/upgraded-step-stops-recomputing.md): An upgraded step kept all lost slices from being recomputed
 - [versioned-bucket-stops-archiving](upkeep/versioned-bucket-stops-archiving.md): A bucket with versions stopped archiving
 - [write-meets-erase](upkeep/write-meets-erase.md): Deleting a running scan made its stores look faulty for a minute

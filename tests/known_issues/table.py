@@ -92,6 +92,9 @@ OPEN_BUGS = {
         Plain("test_sharing.py::test_the_first_of_three_scans_gets_more_than_a_third_of_a_slow_disk"),
         *long_shared("brink/starved_stores_make_scans_late brink/short_memory_lets_later_scans_delay_an_earlier"),
     ],
+    "A stretch of bad volumes delays a series": [
+        Plain("test_series.py::test_the_sound_volumes_after_a_stretch_that_a_step_refuses_keep_their_deadline"),
+    ],
     "A sick leader can cost over 3 s": [
         Plain("test_long_runs.py::test_a_plain_reader_is_served_in_time_while_the_leaders_machine_or_rack_falls_sick"),
         Plain("test_sick_paths.py::test_a_sick_path_is_left_within_a_second_after_all_paths_have_been_held_up"),

@@ -196,6 +196,7 @@ describe it as it is.
 - [admitted-faults](admitted-faults.md): A verdict on each fault that 0.7.0 admitted, and why its limits stay.
 - [weakened-checks](weakened-checks.md): A verdict on each check that had been loosened.
 - [review-of-changed-checks](review-of-changed-checks.md): An outside verdict on the later changes to the checks.
+- [review-of-changed-checks-0.12](review-of-changed-checks-0.12.md): An outside verdict on the checks and promises that 0.12.0 changed.
 - [manual](manual.md): What a newcomer could not follow, and how the manual was rewritten.
 - [earlier-figures](earlier-figures.md): Measurements of earlier releases that the manual no longer gives.
 - [bugs](bugs.md): Each bug that was found up to 0.7.0, with its test.

@@ -185,6 +185,7 @@ describe it as it is.
 ## Checking
 
 - [bugs-of-0.9](bugs-of-0.9.md): The state of every bug that is known in 0.9.0.
+- [costs-of-0.12](costs-of-0.12.md): The first fixes, timed in turn with 0.11.0.
 - [bugs-of-0.11](bugs-of-0.11.md): The state of every bug that is known in 0.11.0, and what was not verified.
 - [leads-on-the-leader-and-limits](leads-on-the-leader-and-limits.md): What became of the leads on the leader, the limits and the commands.
 - [checker](checker.md): The outside checker, and what it found.

@@ -144,7 +144,7 @@ Tests are under `tests/`. "Script" means that only the outside script shows the 
 ## What was not verified
 
 - Nothing ran at full size or on several machines. The Bluesky callback, large steps, spilled sums and `rebuild` were not timed.
-- The machine had two to four threads for each core throughout. So no timed script had quiet cores, and new tests that start processes ran one to five times, not 20.
+- The machine had two to four threads for each core throughout. So no timed script had quiet cores, and most new tests that start processes ran about seven times, not 20.
 - Many new tests were not run against fa44c2a7. The outside scripts showed those bugs there. Most scripts passed once after their fix, many without `--control`, and not on the final code.
 - Two long scripts of A1, the long pvAccess scripts, and the scripts of earlier releases' bugs were not run. Nor were those of the bugs that were not reached.
 - Three scripts on steps can no longer set themselves up. Adapted copies pass, and [a review](review-of-changed-checks-0.12.md) compared them.

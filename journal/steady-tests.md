@@ -135,3 +135,11 @@ Nothing else failed in: 542 tests of bridges with the bridge or pytest stopped f
 
 308 tests of `tests/system` take only fixtures that the simulator has. `@simulated()` was put on each with its body unchanged, and the run was stopped after 379 cases: 217 passed, and 162 failed.
 None was moved. Nobody had yet checked that those which pass cover the same lines, or found why the others fail.
+
+## The first full runs of 0.12.0
+
+Two runs of about 11,800 tests had one failure by chance. The others were plain breaks by the fixes, and a timeout of the sanitizers' run, which had taken in the new slow tests.
+
+`test_a_store_that_reports_but_cannot_write_is_not_called_well` put a file in the way of a scan's folder on `store-0`. Two of three stores now have that folder from the scan's acceptance.
+It now obstructs a store that lacks it, and expects that one's name. It passed 20 times on busy cores. Nobody else has read that change.
+Every other test that touches a store's folders was searched for. Those on backups, trials, drains, retention and rebuilds passed three more times, and about 120 new tests five more.

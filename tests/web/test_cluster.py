@@ -1,5 +1,6 @@
 """The operators' view, and the page while nodes fail."""
 
+import contextlib
 import re
 import shutil
 import signal
@@ -87,13 +88,21 @@ def test_the_page_says_when_stores_or_coordinators_are_silent_and_recovers(start
 
 
 def test_a_store_that_reports_but_cannot_write_is_not_called_well(start_farm, visitor):
+    def obstruct():
+        """Puts a file in the way of a new scan's folder. Two stores have that already, for its declaration."""
+        farm.open(scan := random_scan())
+        scan_id = farm.get(f"{scan_path(scan.name)}/recipe").json()["id"]
+        for store in ("store-0", "store-1", "store-2"):
+            with contextlib.suppress(FileExistsError):
+                Path(farm.nodes[store]["data_dir"], "blobs", scan_id).touch(exist_ok=False)
+                return store, scan
+        return None
+
     farm = start_farm()
-    farm.open(scan := random_scan())
-    scan_id = farm.get(f"{scan_path(scan.name)}/recipe").json()["id"]
-    Path(farm.nodes["store-0"]["data_dir"], "blobs", scan_id).touch()  # It is in the way of the scan's folder.
+    store, scan = eventually(obstruct)
     farm.send(scan, scan.slots)
     page = visitor.open(farm)
-    expect(page.get_by_label("Health")).to_contain_text("fails at its work. store-0: ")
+    expect(page.get_by_label("Health")).to_contain_text(f"fails at its work. {store}: ")
 
 
 def test_lost_data_raises_an_alarm_that_names_the_scan(start_farm, visitor):
